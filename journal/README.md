@@ -81,6 +81,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A balancer that stays put](a-balancer-that-stays.md)
 - [A machine that shares its cores, and spells of slowness](shared-cores.md)
 - [Refine the plan by measured time, and try how many machines help](refining-plans.md)
+- [One rule for a machine that holds the others up](machines-that-hold-the-others-up.md)
 - [Pools of a few machines](pools.md), and stragglers
 - [One regression explains the ranks' times](one-regression.md), and timings without a commit
 - [The prices are fitted by a command](fitting-the-prices.md), and how close `plan` comes

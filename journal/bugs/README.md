@@ -488,6 +488,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Portable gamma and von Mises draws took 300 times as long as NumPy's](portable-gamma-draws-were-slow.md)
 - [With `--overwrite`, the refusal of a bare fork did not name the old fork's time](overwrite-hid-the-way-to-an-old-fork.md)
 - [Python could not follow the advice to choose a span](python-could-not-follow-the-advice-on-spans.md)
+- [Short windows kept a machine from joining](short-windows-kept-a-machine-from-joining.md)
 - [Late hints made a dead machine join](late-hints-made-a-dead-machine-join.md)
 - [The weights of time 0 could not be exported](the-first-weights-were-not-exported.md)
 - [A full store forgot that it had been one](a-full-store-forgot-that-it-was-one.md)

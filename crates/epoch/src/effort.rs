@@ -8,6 +8,8 @@ use ranvier_model::Step;
 use ranvier_plan::{Measured, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
+use crate::hold_ups::longest;
+
 /// One rank's running totals in an epoch. Only the difference between two of them means anything.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
@@ -15,8 +17,9 @@ pub struct Effort {
     pub step: Step,
     /// See [`Measured::busy_s`].
     pub busy_s: f64,
-    /// See [`Measured::queued_s`].
-    pub queued_s: f64,
+    /// By the place of each other machine: how long it has waited for that one's spikes.
+    #[serde(default)]
+    pub held_up_ms: BTreeMap<usize, u64>,
     /// With its waiting for other ranks, but not for the store.
     pub wall_s: f64,
     /// Building and storing synapses, which another plan would have to do again.
@@ -40,17 +43,17 @@ pub(crate) fn measured_between(before: &Efforts, after: &Efforts, plan: &Plan) -
         steps: steps.clone(),
         spikes: vec![0; plan.rates_hz().len()],
         busy_s: vec![0.0; plan.ranks() as usize],
-        queued_s: vec![0.0; plan.ranks() as usize],
         synaptic_events: vec![0; plan.ranks() as usize],
-        wall_s: 0.0,
-        round_trips_s: Vec::new(),
-        move_s: 0.0,
+        ..Measured::default()
     };
     for (old, (&rank, new)) in zip(before.values(), after) {
         let scale = steps.len() as f64 / f64::from(new.step - old.step);
         let scaled = |new: u64, old: u64| (scale * new.saturating_sub(old) as f64) as u64;
         *measured.busy_s.get_mut(rank as usize)? = scale * (new.busy_s - old.busy_s).max(0.0);
-        measured.queued_s[rank as usize] = scale * (new.queued_s - old.queued_s);
+        let held_up_s = new.held_up_ms.iter().map(|(machine, &ms)| {
+            (*machine, scaled(ms, *old.held_up_ms.get(machine).unwrap_or(&0)) as f64 / 1e3)
+        });
+        measured.held_up_s.extend(longest(held_up_s).into_iter().map(|(machine, s)| ((rank, machine), s)));
         measured.synaptic_events[rank as usize] = scaled(new.synaptic_events, old.synaptic_events);
         for (population, &spikes) in &new.spikes {
             *measured.spikes.get_mut(*population)? +=

@@ -52,6 +52,9 @@ pub(crate) struct Heartbeat {
     /// The same, since the script that it serves is gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost_controller: bool,
+    /// How long ago its process last stood still for half a second or so, if it ever has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since_pause: Option<Duration>,
     /// How often its ranks have been restarted.
     #[serde(rename = "crew")]
     pub restarts: u32,
@@ -216,6 +219,7 @@ impl Heartbeat {
             invitation: settings.invitation.clone(),
             leaving: false,
             has_lost_controller: false,
+            since_pause: None,
             restarts: 0,
             listeners: None,
             links_down: Vec::new(),

@@ -412,6 +412,8 @@ pub struct PhaseTimes {
     pub queued_s: f64,
     /// The few peers that it waited for longest, each with that part of `wait_s`.
     pub awaited_s: Vec<(Rank, f64)>,
+    /// The places of the few other machines whose spikes it lacked longest, each with how much longer than those of the rest.
+    pub held_up_s: Vec<(usize, f64)>,
     /// Its peers on other machines, each with the lower quartile of the round trips to it.
     pub round_trips_s: Vec<(Rank, f64)>,
     /// Spikes that reached a synapse in this window.

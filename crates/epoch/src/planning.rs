@@ -144,7 +144,7 @@ impl Attempts<'_> {
             }
             Question::AfterRecovery { plan, reached, until } => {
                 let next = self.attempt(|| balancer.plan_after_recovery(&plan, until - reached, survey));
-                Answer::AfterRecovery(next.flatten().map(|plan| ProposedPlan { plan, at: reached + 1 }))
+                Answer::AfterRecovery(next.flatten().map(|plan| ProposedPlan::new(plan, reached + 1)))
             }
             Question::Room { old, new, places } => {
                 let has_room = || memory.is_none_or(|memory| memory.has_room(&old, &new, &places));

@@ -29,6 +29,9 @@ pub struct Timing {
     pub checkpoint_us: u64,
     /// A rank, a peer that it waited for, and for how long.
     pub awaited_us: Vec<(Rank, Rank, u64)>,
+    /// A rank, the place of a machine that held it up, and for how long.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub held_up_us: Vec<(Rank, usize, u64)>,
     /// A rank, a higher one on another machine, and the round trip between them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub round_trips_us: Vec<(Rank, Rank, u64)>,
@@ -68,6 +71,12 @@ impl Timing {
             queued_us: times(|it| it.queued_s),
             checkpoint_us: ranks.iter().map(|it| in_us(it.checkpoint_s)).max().unwrap_or(0),
             awaited_us: by_peer(|it| &it.awaited_s).collect(),
+            held_up_us: (first..)
+                .zip(ranks)
+                .flat_map(|(rank, it)| {
+                    it.held_up_s.iter().map(move |&(machine, s)| (rank, machine, in_us(s)))
+                })
+                .collect(),
             round_trips_us: by_peer(|it| &it.round_trips_s).filter(|(rank, peer, _)| rank < peer).collect(),
             synaptic_events: counts(|it| it.synaptic_events).sum(),
             synaptic_events_by_rank: counts(|it| it.synaptic_events).collect(),
@@ -90,7 +99,10 @@ impl Timing {
 
     /// Adds what the same ranks have spent on the window in `earlier` epochs, which numbered their peers otherwise.
     pub(crate) fn inheriting(self, earlier: Self) -> Self {
-        self.plus(0, &Self { awaited_us: Vec::new(), round_trips_us: Vec::new(), ..earlier })
+        self.plus(
+            0,
+            &Self { awaited_us: Vec::new(), held_up_us: Vec::new(), round_trips_us: Vec::new(), ..earlier },
+        )
     }
 
     /// The same without all that is by rank.
@@ -125,6 +137,7 @@ impl Timing {
         }
         self.checkpoint_us = self.checkpoint_us.max(next.checkpoint_us);
         self.awaited_us.extend(&next.awaited_us);
+        self.held_up_us.extend(&next.held_up_us);
         self.round_trips_us.extend(&next.round_trips_us);
         self.synaptic_events += next.synaptic_events;
         self.messages += next.messages;

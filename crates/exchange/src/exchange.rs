@@ -292,6 +292,17 @@ impl Exchange {
         sender.map(|(_, peer)| peer).or_else(|| self.pace.waiting_for()).or_else(|| self.lacking())
     }
 
+    /// All peers whose spikes this rank needs before its next step, some of them more than once. If there are none, it is the one
+    /// that it is [waiting for](Self::waiting_for).
+    pub fn awaited(&self) -> impl Iterator<Item = Rank> {
+        let published = self.published();
+        let late = self.inlets.iter().zip(&self.sources).filter(move |(inlet, source)| {
+            let horizon = |lookahead| source.through.map_or(self.start, |it| it.saturating_add(lookahead));
+            inlet.route.lookahead.is_some_and(|lookahead| horizon(lookahead) <= published)
+        });
+        late.map(|(inlet, _)| inlet.route.from).chain(self.waiting_for())
+    }
+
     /// Whether it sends to this rank or receives from it.
     pub fn has_peer(&self, rank: Rank) -> bool {
         self.inlets.iter().any(|it| it.route.from == rank)

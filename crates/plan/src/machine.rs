@@ -26,12 +26,12 @@ pub struct Machine {
     /// What it does to messages, if that was measured before the run and the network was not quiet.
     #[serde(default)]
     pub delays: Option<Delays>,
-    /// Whether other programs often keep its ranks from their cores, for milliseconds at a time.
+    /// If it has ever been relieved for holding the others up: how long it then has to be quiet before it gets neurons again.
     #[serde(default)]
-    pub is_crowded: bool,
-    /// The share of its working time that its host had taken before the launch.
+    pub probation_s: f32,
+    /// How long it has been quiet since.
     #[serde(default)]
-    pub stolen_share: f32,
+    pub quiet_s: f32,
 }
 
 impl Machine {
@@ -45,9 +45,19 @@ impl Machine {
             speed: 1.0,
             extra_latency_s: 0.0,
             delays: None,
-            is_crowded: false,
-            stolen_share: 0.0,
+            probation_s: 0.0,
+            quiet_s: 0.0,
         }
+    }
+
+    /// Whether it has held the others up of late. It then gets no neurons, unless they lack the memory.
+    pub fn is_on_probation(&self) -> bool {
+        self.quiet_s < self.probation_s
+    }
+
+    /// The same if it were neither slower nor later than is usual.
+    pub(crate) fn without_handicap(self) -> Self {
+        Self { speed: self.speed.max(1.0), extra_latency_s: 0.0, ..self }
     }
 
     /// How many of its threads take turns on a core.

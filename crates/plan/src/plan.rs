@@ -203,6 +203,11 @@ impl Plan {
         self.gain_over_all
     }
 
+    /// How the machines of a group exchange spikes, unless each rank sends its own to all that need them.
+    pub(crate) fn pattern(&self) -> Option<Pattern> {
+        self.scheme.pattern
+    }
+
     /// The rate that it assumes for each population.
     pub fn rates_hz(&self) -> &[f64] {
         &self.costs.rates_hz

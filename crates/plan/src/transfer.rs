@@ -44,9 +44,9 @@ impl Plan {
     /// Each member comes with its place in this plan, if it has one.
     pub(crate) fn carried_over(&self, members: &[(Machine, Option<usize>)]) -> (Vec<Machine>, Vec<Segment>) {
         let known = |&(machine, place): &(Machine, Option<usize>)| {
-            let Machine { speed, extra_latency_s, delays, is_crowded, .. } =
+            let Machine { speed, extra_latency_s, delays, probation_s, quiet_s, .. } =
                 place.map_or(machine, |place| self.machines[place]);
-            Machine { speed, extra_latency_s, delays, is_crowded, ..machine }
+            Machine { speed, extra_latency_s, delays, probation_s, quiet_s, ..machine }
         };
         let machines = Vec::from_iter(members.iter().map(known));
         let new_place = |old| members.iter().position(|&(_, place)| place == Some(old));

@@ -72,6 +72,36 @@ def pause(run: Scenario) -> None:
     run.outage(fault, launch.wake)
 
 
+def stutter(run: Scenario) -> None:
+    """One of three or more machines pauses for 1.2 s of every 1.6, which is within the timeout.
+
+    It must lose its neurons, and get none back while that goes on. Half of the time another machine is killed
+    at some moment of that, and then only the results are judged.
+    """
+    lab, host = run.lab, run.worker()
+    launch, is_judged = lab.live[host], len(lab.working()) >= 3
+    kill_after = run.random.choice([None, run.random.randint(1, 5)])
+    relieved_after = None
+    for pauses in range(1, 41):
+        lab.begin("stutter", [host])
+        launch.pause()
+        time.sleep(1.2)
+        launch.wake()
+        time.sleep(0.4)
+        if pauses == kill_after and (others := [it for it in run.alive() if it != host]):
+            victim, is_judged = run.random.choice(others), False
+            lab.begin("kill", [victim])
+            run.kill([victim])
+        if "held the others up" in lab.last("epoch")["plan"]["reason"] and host not in lab.working():
+            relieved_after = relieved_after or pauses
+        elif relieved_after and is_judged and host in lab.working():
+            lab.complain("G7", f"{host} has got neurons back although it still pauses")
+        if (relieved_after and pauses >= relieved_after + 5) or (not is_judged and pauses >= 10):
+            return
+    if host in lab.working():
+        lab.complain("G7", f"{host} still has its neurons after 40 pauses")
+
+
 def flap(run: Scenario) -> None:
     launch = run.lab.live[run.victim()]
     for _ in range(4):

@@ -37,6 +37,7 @@ ONE_RUN = {
     ),
     "balancing": Settings("lose_while_balancing", "own", ranks=(1, 1, 2), options=SLICES),
     "kept-balancing": Settings("lose_while_balancing", "rewarded", fork=True, keep_every_steps=9001),
+    "stutter": Settings("stutter", "large", machines=5, spares=1, threads=(1,), options=""),
     "threads": Settings(
         f"{LOSSES} lose_around_a_move one_link one_connection stop",
         "large",

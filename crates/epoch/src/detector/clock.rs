@@ -11,11 +11,18 @@ pub(super) struct ObserverClock {
     now: Duration,
     last_advance: Option<Instant>,
     credit: Duration,
+    /// When it last found that it had stood still.
+    last_stop: Option<Instant>,
 }
 
 impl ObserverClock {
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// How long it has run since it last stood still, if it ever has.
+    pub fn since_stop(&self) -> Option<Duration> {
+        Some(self.last_advance? - self.last_stop?)
     }
 
     /// Replaces what is left of earlier credit.
@@ -24,8 +31,9 @@ impl ObserverClock {
     }
 
     pub fn advance(&mut self, now: Instant) {
-        let passed =
-            self.last_advance.replace(now).map_or(Duration::ZERO, |last| now - last).min(self.credit);
+        let passed = self.last_advance.replace(now).map_or(Duration::ZERO, |last| now - last);
+        self.last_stop = (passed > self.credit).then_some(now).or(self.last_stop);
+        let passed = passed.min(self.credit);
         self.credit -= passed;
         self.now += passed;
     }

@@ -95,6 +95,11 @@ impl FailureDetector {
         self.store_clock.now()
     }
 
+    /// How long ago this machine last stood still for two hint intervals, if it ever has.
+    pub fn since_own_pause(&self) -> Option<Duration> {
+        self.direct_clock.since_stop()
+    }
+
     // Who is watched
 
     /// For a machine that the store names.

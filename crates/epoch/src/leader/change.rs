@@ -19,6 +19,8 @@ pub(super) struct PlannedChange {
     pub reason: String,
     /// The step before which it should not take over.
     earliest: Step,
+    /// It relieves a machine that holds the others up, so the ranks lose little by standing still for it.
+    is_urgent: bool,
     /// Its record has been offered to the log with a handover. An append that seems to have failed may still take effect,
     /// so the ranks must never pass the step that it names.
     is_offered: bool,
@@ -46,6 +48,7 @@ impl PlannedChange {
             plan,
             reason,
             earliest: 0,
+            is_urgent: false,
             is_offered: false,
             has_room: None,
         }
@@ -53,6 +56,10 @@ impl PlannedChange {
 
     pub fn not_before(self, earliest: Step) -> Self {
         Self { earliest, ..self }
+    }
+
+    pub fn urgent(self, is_urgent: bool) -> Self {
+        Self { is_urgent, ..self }
     }
 
     pub fn is_offered(&self) -> bool {
@@ -66,19 +73,28 @@ impl PlannedChange {
         Some(Question::Room { old: old.clone(), new: self.plan.clone(), places })
     }
 
-    /// Holds the ranks of the `running` epoch, and says when the new one can begin.
+    /// Has the ranks of the `running` epoch stand still for it, once it is known whether they are to hand their neurons over.
+    pub fn hold(&mut self, view: &LeaderView, running: &Epoch, scheduler: &mut WindowScheduler) {
+        if view.settings.handover_memory.is_none() || running.metadata.plan.is_none() {
+            self.has_room = Some(true);
+        }
+        // Without room for their state on its way between the ranks, the neurons go through the store.
+        if let Some(is_handover) = self.has_room {
+            scheduler.hold(self.earliest, is_handover);
+            if self.is_urgent {
+                scheduler.hurry();
+            }
+        }
+    }
+
+    /// Says when the epoch after the `running` one can begin.
     pub fn next<'a>(
         &mut self,
         view: &LeaderView<'a>,
         running: &Epoch,
         scheduler: &mut WindowScheduler,
     ) -> ChangeProgress<'a> {
-        if view.settings.handover_memory.is_none() || running.metadata.plan.is_none() {
-            self.has_room = Some(true);
-        }
-        // Without room for their state on its way between the ranks, the neurons go through the store.
         let Some(is_handover) = self.has_room else { return ChangeProgress::Wait };
-        scheduler.hold(self.earliest, is_handover);
         let Some(end) = scheduler.held_at() else { return ChangeProgress::Wait };
 
         // A machine that is asked to stop stays for its window, and giving up after the offer would lose that.

@@ -270,6 +270,10 @@ impl Leader {
             self.must_roll_back = true;
             return Err("the rate limit was passed, and the run has to end with that stretch".into());
         }
+        // This comes before any commit, since with very short windows there is always one to make.
+        if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
+            change.hold(view, epoch, scheduler);
+        }
         if let Some(shares) = shares {
             let end = shares[0].1.share.end;
             let is_agreed = shares.iter().all(|(_, saved)| saved.share.end == end);
@@ -398,12 +402,24 @@ impl Leader {
                 return Poll::Ready(Some(PlannedChange::new(&selection.chosen, plan, reason)));
             }
         }
-        let Some(ProposedPlan { plan, at }) = proposal else { return Poll::Ready(None) };
-        let reason = "the measured costs called for a new plan".into();
+        let Some(ProposedPlan { plan, at, laggards }) = proposal else { return Poll::Ready(None) };
+        let reason = match names(laggards.iter().map(|&place| &epoch.members[place].process)).as_str() {
+            "" => "the measured costs called for a new plan".into(),
+            laggards => format!("{laggards} held the others up"),
+        };
         let is_alive = |heartbeat: &&Heartbeat| view.liveness(heartbeat.id()) < Liveness::Silent;
-        let members: Option<Vec<_>> = epoch.members.iter().map(|it| staying(it).filter(is_alive)).collect();
+        let mut spares = self.spares(view).into_iter();
+        let called = plan.machines()[epoch.members.len()..]
+            .iter()
+            .map(|it| spares.find(|spare| spare.capacity == *it));
+        let members: Option<Vec<_>> =
+            epoch.members.iter().map(|it| staying(it).filter(is_alive)).chain(called).collect();
         Poll::Ready(match members {
-            Some(members) => Some(PlannedChange::new(&members, plan.clone(), reason).not_before(*at)),
+            Some(members) => Some(
+                PlannedChange::new(&members, plan.clone(), reason)
+                    .not_before(*at)
+                    .urgent(!laggards.is_empty()),
+            ),
             // The proposal counts on a machine that stood by and has gone since.
             None if is_settled && selection.chosen.len() >= view.settings.min_machines => {
                 let plan = ready!(plan_with_reserve(&mut selection, plan_for, None));
@@ -413,6 +429,17 @@ impl Leader {
         })
     }
 
+    /// The spares outside the running epoch that could work for the rest of it.
+    pub fn spares<'a>(&self, view: &LeaderView<'a>) -> Vec<&'a Heartbeat> {
+        let eligibility = |id| self.eligibility(view, id, Some(view.committed));
+        let mut spares = MemberSelection::of(view, self.since, &[], eligibility).reserve;
+        spares.retain(|it| {
+            let lasts = view.epoch.is_some_and(|epoch| it.until >= epoch.until);
+            lasts && !view.is_member(it.id()) && eligibility(it.id()) == Eligibility::Eligible
+        });
+        spares
+    }
+
     fn eligibility(&self, view: &LeaderView, id: u64, just_committed: Option<Step>) -> Eligibility {
         // Right after a commit, the store is known to work.
         let complains = || view.heartbeat(id).is_some_and(|heartbeat| heartbeat.cannot_use_store);
@@ -420,7 +447,14 @@ impl Leader {
             MachineRole::Standalone => Eligibility::Eligible,
             _ if view.is_shut_out(id) || just_committed.is_some() && complains() => Eligibility::Quarantined,
             _ => {
-                self.quarantine.eligibility(id, view.since_launch(), just_committed, view.intervals.timeouts)
+                let quiet = view.heartbeat(id).and_then(|it| it.since_pause).unwrap_or(Duration::MAX);
+                self.quarantine.eligibility(
+                    id,
+                    view.since_launch(),
+                    quiet,
+                    just_committed,
+                    view.intervals.timeouts,
+                )
             }
         }
     }

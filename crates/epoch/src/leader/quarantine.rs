@@ -43,6 +43,8 @@ struct FailureRecord {
     back_since: Option<Duration>,
     /// The start of the last window that it could not save.
     unsaved: Option<Step>,
+    /// Its last failure was its own, and not that of a link or of the store.
+    has_fallen_silent: bool,
 }
 
 impl FailureRecord {
@@ -69,6 +71,7 @@ impl Quarantine {
     /// `id` fell silent or lost its ranks. The first time is forgiven.
     pub fn note_failure(&mut self, id: u64, now: Duration, committed: Step) {
         let record = self.count_failure(id);
+        record.has_fallen_silent = true;
         if record.failures > 1 {
             record.quarantine(now, committed);
         }
@@ -198,7 +201,7 @@ impl Quarantine {
 
     fn count_failure(&mut self, id: u64) -> &mut FailureRecord {
         let record = self.records.entry(id).or_default();
-        (record.failures, record.back_since) = (record.failures + 1, None);
+        (record.failures, record.back_since, record.has_fallen_silent) = (record.failures + 1, None, false);
         record
     }
 
@@ -215,11 +218,13 @@ impl Quarantine {
 
     /// A machine is eligible again only while the run takes new steps without it, and after a few returns only once it has
     /// committed those. So no fault can stop the run, or prolong a recovery, by coming back. `committed` is given only then.
+    /// One that fell silent must also have been `quiet` for as long as its quarantine lasts, without a pause of its process.
     /// But a run that cannot go on without it has nothing to lose, and tries it after a short pause.
     pub fn eligibility(
         &self,
         id: u64,
         now: Duration,
+        quiet: Duration,
         committed: Option<Step>,
         timeouts: Timeouts,
     ) -> Eligibility {
@@ -228,6 +233,7 @@ impl Quarantine {
             since: Some((since, step)),
             in_window,
             unsaved,
+            has_fallen_silent,
             ref cut_from,
             ..
         }) = self.records.get(&id)
@@ -236,7 +242,8 @@ impl Quarantine {
         };
         let needs_commit = in_window.1 > RETURNS_IN_A_WINDOW || unsaved == Some(step);
         let has_gone_on = committed.is_some_and(|committed| committed > step || !needs_commit);
-        if now >= since + timeouts.store * (1 << failures.min(6)) && has_gone_on {
+        let served = now.saturating_sub(since).min(if has_fallen_silent { quiet } else { Duration::MAX });
+        if served >= timeouts.store * (1 << failures.min(6)) && has_gone_on {
             Eligibility::Eligible
         } else if now >= since.max(self.last_cut.unwrap_or_default()) + timeouts.direct / 2 {
             Eligibility::LastResort { since, suspicion: (in_window.1, cut_from.len()) }
@@ -328,13 +335,16 @@ mod tests {
             assert_eq!(culprits(&mut quarantine, &[2, 5], &[[2, 5]]), [2]);
         }
         let after = |seconds, committed| {
-            quarantine.eligibility(2, seconds * SECOND, Some(committed), Timeouts::default())
+            quarantine.eligibility(2, seconds * SECOND, Duration::MAX, Some(committed), Timeouts::default())
         };
         assert_eq!(after(0, 200), Eligibility::Quarantined);
         assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO, suspicion: (10, 1) });
         assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO, suspicion: (10, 1) });
         assert_eq!(after(16, 200), Eligibility::Eligible);
-        assert_ne!(quarantine.eligibility(2, 16 * SECOND, None, Timeouts::default()), Eligibility::Eligible);
+        assert_ne!(
+            quarantine.eligibility(2, 16 * SECOND, Duration::MAX, None, Timeouts::default()),
+            Eligibility::Eligible
+        );
     }
 
     #[test]
@@ -348,7 +358,7 @@ mod tests {
                 .for_each(|now| quarantine.note_members([1].into_iter(), now, timeouts));
             quarantine.note_failure(1, later, 200);
             assert_eq!(
-                quarantine.eligibility(1, later, Some(300), timeouts) == Eligibility::Eligible,
+                quarantine.eligibility(1, later, Duration::MAX, Some(300), timeouts) == Eligibility::Eligible,
                 is_forgiven
             );
         }

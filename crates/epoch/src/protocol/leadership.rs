@@ -201,6 +201,7 @@ impl<'a> Leadership<'a> {
         }
         if known.settings.replan && !leader.needs_new_epoch() {
             self.planner.observe_efforts(&view);
+            self.planner.weigh(&view, || leader.spares(&view).iter().map(|it| it.capacity).collect());
         }
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;

@@ -62,6 +62,7 @@ impl Knowledge<'_> {
     pub fn next_heartbeat(&mut self, unix_ms: u64) -> Heartbeat {
         (self.heartbeat.number, self.heartbeat.unix_ms) = (self.heartbeat.number + 1, unix_ms);
         self.heartbeat.run_size = self.run_size();
+        self.heartbeat.since_pause = self.detector.since_own_pause();
         if self.news.is_unwritten {
             self.news.first_with_it = self.heartbeat.number;
             self.news.saved = self.heartbeat.saved.iter().map(|saved| saved.share.end).collect();

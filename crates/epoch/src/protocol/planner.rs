@@ -7,7 +7,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::{Measured, Plan};
+use ranvier_plan::{Machine, Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -21,6 +21,8 @@ use crate::{Effort, Settings, Timing};
 
 /// The balancer takes a core from the ranks while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
+/// While a rank waits for one machine for this share of its time, the balancer may put off so much of its rest.
+const HELD_UP: (f64, Duration) = (0.2, Duration::from_secs(20));
 /// A move gives a rank about this share of its neurons anew.
 const USUAL_MOVE: f64 = 0.2;
 /// Between commits it looks at stretches of at least this length. The heartbeats that tell of them are a second apart.
@@ -161,7 +163,7 @@ impl<'a> Planner<'a> {
             }
             Answer::Proposal(_) | Answer::AfterRecovery(_) | Answer::Room(_) => {
                 if matches!(answer, Answer::Proposal(_)) {
-                    self.rests_until = since + REST * since.elapsed();
+                    self.rests_until = since.max(self.rests_until) + REST * since.elapsed();
                 }
                 return Some(answer).filter(|_| present.map(|present| present.number) == epoch);
             }
@@ -169,7 +171,7 @@ impl<'a> Planner<'a> {
         None
     }
 
-    /// Takes in a window, and asks for a plan that would repay the move and fits in memory.
+    /// Takes in a committed window.
     pub(super) fn observe(&mut self, epoch: &Epoch, commit: &Commit, timing: &Timing) {
         if commit.start <= epoch.start {
             // All wait for the rank that is ready last.
@@ -194,19 +196,23 @@ impl<'a> Planner<'a> {
         let (busy_s, wall_s) = busy_and_wall_s(timing, plan.ranks() as usize);
         let mut synaptic_events = timing.synaptic_events_by_rank.clone();
         synaptic_events.resize(busy_s.len(), 0);
+        let mut held_up_s = BTreeMap::new();
+        add_by_key(
+            &mut held_up_s,
+            timing.held_up_us.iter().map(|&(rank, machine, us)| ((rank, machine), us as f64 / 1e6)),
+        );
         let measured = Measured {
             steps: commit.start..commit.end(),
             spikes: commit.activity.counts.clone(),
-            queued_s: (0..busy_s.len())
-                .map(|rank| *timing.queued_us.get(rank).unwrap_or(&0) as f64 / 1e6)
-                .collect(),
+            held_up_s,
             busy_s,
             synaptic_events,
             wall_s: (wall_s - storing_s).max(0.0),
             round_trips_s: links.collect(),
             move_s: self.move_s,
+            ..Measured::default()
         };
-        self.weigh(epoch, plan, measured);
+        self.note(epoch, measured);
     }
 
     /// Does the same between commits, from what the heartbeats say. Those windows are then not looked at again.
@@ -232,28 +238,38 @@ impl<'a> Planner<'a> {
             let after = latest().map(|(&rank, effort)| (rank, effort.clone())).collect();
             let before = std::mem::replace(&mut self.efforts, after);
             if has_begun && let Some(measured) = measured_between(&before, &self.efforts, plan) {
-                self.weigh(epoch, plan, measured);
+                self.note(epoch, measured);
             }
         }
     }
 
-    fn weigh(&mut self, epoch: &Epoch, plan: &Plan, mut measured: Measured) {
+    fn note(&mut self, epoch: &Epoch, mut measured: Measured) {
         let (earlier_epoch, _) = std::mem::replace(&mut self.measured, (epoch.number, measured.steps.end));
         if let Some(earlier) = self.unweighed.take().filter(|_| earlier_epoch == epoch.number) {
             measured.steps.start = measured.steps.start.saturating_sub(earlier.steps.len() as Step);
             measured.wall_s += earlier.wall_s;
             add(&mut measured.spikes, &earlier.spikes);
             add(&mut measured.busy_s, &earlier.busy_s);
-            add(&mut measured.queued_s, &earlier.queued_s);
+            add_by_key(&mut measured.held_up_s, earlier.held_up_s.into_iter());
             add(&mut measured.synaptic_events, &earlier.synaptic_events);
         }
-        if Instant::now() < self.rests_until || self.open.is_some() {
-            self.unweighed = Some(measured);
-            return;
-        }
-        self.ask(Some(epoch), || {
-            Some(Question::Proposal { plan: plan.clone(), window: measured, until: epoch.until })
-        });
+        self.unweighed = Some(measured);
+    }
+
+    /// Asks whether the windows since the last such question call for another plan, which may use the `spares`.
+    pub(super) fn weigh(&mut self, view: &LeaderView, spares: impl FnOnce() -> Vec<Machine>) {
+        let Some(epoch) = view.epoch.filter(|it| it.number == self.measured.0) else { return };
+        let Some(plan) = &epoch.metadata.plan else { return };
+        let is_due = |it: &mut Measured| {
+            let is_held_up = it.held_up_s.values().any(|&wait_s| wait_s > HELD_UP.0 * it.wall_s);
+            view.now + HELD_UP.1 * u32::from(is_held_up) >= self.rests_until && self.open.is_none()
+        };
+        let Some(measured) = self.unweighed.take_if(is_due) else { return };
+        let last_pause_s = |id| Some(view.heartbeat(id)?.since_pause?.as_secs_f64());
+        let last_pauses_s =
+            epoch.ids().enumerate().filter_map(|(place, id)| Some((place, last_pause_s(id)?)));
+        let window = Measured { last_pauses_s: last_pauses_s.collect(), spares: spares(), ..measured };
+        self.ask(Some(epoch), || Some(Question::Proposal { plan: plan.clone(), window, until: epoch.until }));
     }
 }
 
@@ -275,4 +291,8 @@ fn busy_and_wall_s(timing: &Timing, ranks: usize) -> (Vec<f64>, f64) {
 
 fn add<T: AddAssign + Copy>(sums: &mut [T], more: &[T]) {
     sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum += more);
+}
+
+fn add_by_key<K: Ord>(sums: &mut BTreeMap<K, f64>, more: impl Iterator<Item = (K, f64)>) {
+    more.for_each(|(key, more)| *sums.entry(key).or_default() += more);
 }

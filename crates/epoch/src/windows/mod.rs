@@ -122,6 +122,10 @@ pub struct Schedule {
     /// A machine wants to leave, so the epoch ends with the next agreed end. There is no use in proposing a step ahead.
     #[serde(default)]
     pub is_last: bool,
+    /// The ranks are to stand still as soon as they can, since a machine holds them up anyway. Its late answers would put a
+    /// step that is proposed ahead far away.
+    #[serde(default)]
+    pub is_hurried: bool,
     /// A rank cannot take this step. The others go just that far, and say whether they have met an earlier dead end.
     #[serde(default)]
     pub dead_end: Option<Step>,

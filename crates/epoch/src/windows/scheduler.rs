@@ -165,6 +165,11 @@ impl WindowScheduler {
         }
     }
 
+    /// See [`Schedule::is_hurried`].
+    pub fn hurry(&mut self) {
+        self.schedule.is_hurried = true;
+    }
+
     /// Has the ranks end a window as soon as they can, but not before the step `earliest`, and stand still there for good.
     /// This replaces any other hold.
     pub fn close(&mut self, earliest: Step, now: Instant) {
@@ -192,6 +197,7 @@ impl WindowScheduler {
     /// Lets them go on after all.
     pub fn release(&mut self) {
         (self.hold, self.schedule.limit, self.schedule.awaits_handover) = (Hold::No, self.until, false);
+        self.schedule.is_hurried = false;
     }
 
     /// A window was committed, for which the ranks stood still for at most `stall`.
@@ -269,7 +275,7 @@ impl WindowScheduler {
         let fixed = self.length.steps.map(|steps| multiple_after(committed, steps));
         let has_passed_end =
             fixed.into_iter().chain(self.keep.after(committed)).any(|end| end <= position.step);
-        !self.schedule.ends.is_empty()
+        self.schedule.ends.first().is_some_and(|&end| !self.schedule.is_hurried || end <= position.furthest)
             || has_passed_end && self.last_commit.is_none_or(|at| now - at > WINDOW_TIME)
     }
 

@@ -149,7 +149,7 @@ impl WindowTracker {
         self.schedule = schedule;
         if let Some(request) = self.schedule.request.filter(|_| is_new_request) {
             let answer_time = self.answer_times.into_iter().min().filter(|&time| time < Duration::MAX);
-            let margin = if self.schedule.is_last { 0 } else { PROPOSAL_MARGIN };
+            let margin = if self.schedule.is_last || self.schedule.is_hurried { 0 } else { PROPOSAL_MARGIN };
             let ahead =
                 steps_in(margin * answer_time.unwrap_or(FIRST_ANSWER_TIME), self.speedometer.cautious(step));
             let step =

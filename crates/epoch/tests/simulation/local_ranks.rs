@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::machines::{Fate, Machine};
 use crate::neurons::{Neurons, word};
 use crate::rank::SimulatedRank;
+use crate::stopwatch::Stopwatch;
 use crate::world::{Bug, World};
 
 pub struct Frame {
@@ -112,6 +113,7 @@ impl RunningRanks {
                 cut_since: None,
                 is_broken: false,
                 idle_ticks: 0,
+                stopwatch: Stopwatch::new(plan, rank),
             };
             if !is_handover {
                 // A rank that had not begun has only what it kept from the epochs before.
@@ -223,6 +225,7 @@ impl RunningRanks {
             }
             if worker.migration.waiting_for().is_none() && !worker.awaits_model {
                 self.step(world, machine, worker);
+                self.measure(world, machine, worker);
             }
             self.send(world, machine, worker);
         }
@@ -368,6 +371,19 @@ impl RunningRanks {
         }
     }
 
+    fn measure(&self, world: &World, machine: &Machine, worker: &mut SimulatedRank) {
+        if !world.measures_waits.get() || worker.waiting.is_some() {
+            return;
+        }
+        if worker.idle_ticks > 0 {
+            worker.stopwatch.idle(&worker.exchange, world.physics.tick * machine.slowness.get());
+        }
+        let (step, neurons) = (worker.neurons.step, worker.neurons.states.len());
+        let busy_s = f64::from(step - self.assignment.start) * neurons as f64 * machine.neuron_step_s.get();
+        let effort = worker.stopwatch.effort(step, busy_s);
+        machine.report(RankEvent::Effort { epoch: worker.epoch, rank: worker.rank, effort });
+    }
+
     /// Its spikes and its state go as two pieces.
     fn end_window(&self, world: &World, machine: &Machine, worker: &mut SimulatedRank, end: Step) {
         let (start, neurons) = (worker.windows.start(), worker.neurons.states.len());
@@ -380,7 +396,7 @@ impl RunningRanks {
                 * neurons as f64
                 * machine.neuron_step_s.get(),
             synapses: neurons as u64,
-            ..PhaseTimes::default()
+            ..worker.stopwatch.end_window()
         };
         let SavedState { states, in_flight, .. } = worker.state_of(world, &worker.owned);
         let spikes = RankOutput { in_flight, ..worker.take_output(end) };

@@ -240,17 +240,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
     let (clock, sleeper) = (world.clone(), machine.clone());
     let host = Host {
         process: machine.process.clone(),
-        capacity: ranvier_plan::Machine {
-            ranks: machine.ranks,
-            threads: 1,
-            cores: 4,
-            memory_bytes: machine.most_neurons as u64 * NEURON_BYTES,
-            speed: 1.0,
-            extra_latency_s: 0.0,
-            delays: None,
-            is_crowded: false,
-            stolen_share: 0.0,
-        },
+        capacity: ranvier_plan::Machine::new(machine.ranks, 1, 4, machine.most_neurons as u64 * NEURON_BYTES),
         launched: Instant::now(),
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],

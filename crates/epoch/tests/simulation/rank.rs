@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::machines::Machine;
 use crate::neurons::{Neurons, edited};
 use crate::steering::Word;
+use crate::stopwatch::Stopwatch;
 use crate::world::{Bug, World};
 
 pub struct SimulatedRank {
@@ -52,6 +53,7 @@ pub struct SimulatedRank {
     pub cut_since: Option<Instant>,
     pub is_broken: bool,
     pub idle_ticks: u32,
+    pub stopwatch: Stopwatch,
 }
 
 impl SimulatedRank {

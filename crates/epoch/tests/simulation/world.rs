@@ -108,6 +108,8 @@ pub struct World {
     pub chunk_steps: Cell<Step>,
     /// After how many steps a rank looks at its output. An epoch can end in between.
     pub stride_steps: Cell<Step>,
+    /// Whether ranks tell the leader whom they wait for, and tell it of their efforts between commits.
+    pub measures_waits: Cell<bool>,
     pub script: ScriptInbox,
     /// The times at which any rank has built its neurons or taken a step.
     busy: RefCell<BTreeSet<Duration>>,
@@ -196,6 +198,7 @@ impl World {
             chunk_steps: Cell::new(8),
             stride_steps: Cell::new(1),
             kept_spike_bytes: Cell::new(1 << 20),
+            measures_waits: Cell::new(false),
             script: ScriptInbox::default(),
             busy: RefCell::default(),
             began,

@@ -5,10 +5,10 @@
 //! has to wait for, like the backoff of a sender that keeps colliding.
 
 /// A move costs at least this, since the threads and caches of its ranks take time to settle.
-const LEAST_MOVE_S: f64 = 0.25;
+pub(super) const LEAST_MOVE_S: f64 = 0.25;
 const GROWTH: f64 = 2.5;
 /// How long a move counts as recent, by its cause. Rates are certain, so only a hot spot that jumps to and fro has to be waited out.
-const MEMORY_S: [f64; 2] = [30.0, 600.0];
+const MEMORY_S: [f64; 3] = [30.0, 600.0, 600.0];
 
 /// Why another plan is better. Each cause has a backoff of its own, so that noisy machines do not delay the
 /// response to a hot spot.
@@ -18,11 +18,13 @@ pub(super) enum Cause {
     Rates,
     /// The ranks' times, or their waits, are not as the plan assumes.
     Times,
+    /// Some machines hold the others up.
+    Laggard,
 }
 
 /// For each cause, the times of its moves.
 #[derive(Default)]
-pub(super) struct MoveBackoff([Vec<f64>; 2]);
+pub(super) struct MoveBackoff([Vec<f64>; 3]);
 
 impl MoveBackoff {
     pub fn threshold_s(&self, cause: Cause, now_s: f64, move_s: f64) -> f64 {

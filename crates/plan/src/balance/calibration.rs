@@ -12,8 +12,6 @@ use crate::{Carrier, Costs, MeasuredWaits, Plan};
 
 /// A link is poor if its round trip is this many times the usual one.
 const POOR_LINK: f64 = 4.0;
-/// A machine is crowded if it waits for its cores for this share of the time more than the others.
-const CROWDED: f64 = 0.25;
 /// Quicker round trips than this are mostly the time that threads take to wake, which varies a lot.
 const QUICK_ROUND_TRIP_S: f64 = 200e-6;
 
@@ -27,7 +25,6 @@ impl Plan {
     ) -> Self {
         self.costs.rates_hz.clone_from(&profile.rates_hz);
         self.fit_links(profile);
-        self.fit_crowding(profile);
         self.fit_computing(graph, profile, earlier);
         self.fit_waiting(graph, profile);
         self
@@ -36,22 +33,11 @@ impl Plan {
     /// Assumes the best of the machines that stand by, and of a network that is not in use.
     pub(super) fn forget_idle_machines(&mut self, carrier: Carrier) {
         for (_, machine) in zip(self.working_machines(), &mut self.machines).filter(|(works, _)| !works) {
-            (machine.speed, machine.extra_latency_s) = (machine.speed.max(1.0), 0.0);
+            *machine = machine.without_handicap();
         }
         if self.working_machine_count() == 1 && self.costs.latency_s > 2.0 * carrier.usual_latency_s() {
             (self.costs.latency_s, self.costs.waits) = (carrier.usual_latency_s(), MeasuredWaits::default());
         }
-    }
-
-    fn fit_crowding(&mut self, profile: &StepProfile) {
-        let working = zip(0.., self.working_machines()).filter(|&(_, works)| works);
-        let queued_s = |machine| midmean(self.ranks_of(machine).map(|rank| profile.queued_s[rank as usize]));
-        let shares =
-            Vec::from_iter(working.map(|(machine, _)| (machine, queued_s(machine) / profile.step_s)));
-        let usual = midmean(shares.iter().map(|&(_, share)| share));
-        shares
-            .into_iter()
-            .for_each(|(machine, share)| self.machines[machine].is_crowded = share > usual + CROWDED);
     }
 
     fn fit_links(&mut self, profile: &StepProfile) {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use ranvier_model::Step;
 
 use super::backoff::Cause;
+use super::charges::Ledger;
 use super::evidence::Observation;
 use super::profile::{StepProfile, ratio};
-use super::stragglers::StragglerWatch;
 use crate::Plan;
 use crate::graph::PopulationGraph;
 use crate::placement::Layout;
@@ -28,7 +28,9 @@ pub(super) struct PlanHistory {
     pub prior: Plan,
     /// One for each plan of these machines, and for each abrupt change under it.
     observations: Vec<Observation>,
-    pub watch: StragglerWatch,
+    pub ledger: Ledger,
+    /// When remedies for the waiting in it were last weighed.
+    pub last_weighed_s: f64,
     first: StepProfile,
     /// Those since the last abrupt change, and how many of them are recent.
     windows: Vec<StepProfile>,
@@ -59,7 +61,8 @@ impl PlanHistory {
             prior: plan.clone(),
             observations,
             proposals: Vec::new(),
-            watch: StragglerWatch::default(),
+            ledger: Ledger::default(),
+            last_weighed_s: 0.0,
             first: first.clone(),
             windows: Vec::new(),
             recent: 0,
@@ -112,11 +115,6 @@ impl PlanHistory {
     /// The steps of those.
     pub fn steps(&self) -> Range<Step> {
         self.windows[0].steps.start..self.windows[self.windows.len() - 1].steps.end
-    }
-
-    /// No move would repay what challengers have saved so far.
-    pub fn forget_lead(&mut self) {
-        self.lead_s = 0.0;
     }
 
     fn typical(&self) -> StepProfile {

@@ -43,13 +43,14 @@ impl Balancer<'_> {
         if slowdown_s(present) < LEAST_SAVING_S {
             return None;
         }
-        let dealings =
-            forecaster.dealings(&|it| machines[it].speed >= crate::search::STRAGGLER_SPEED, &self.options);
+        let dealings = forecaster.dealings(&|it| !machines[it].is_on_probation(), &self.options);
         let mut next = forecaster.worth_a_move(layout, dealings, &self.options, memory);
         let best = next.as_ref().unwrap_or(present);
         if slowdown_s(best) > (2.0 * LEAST_GAIN * former_s).max(LEAST_SAVING_S) {
             let held = Vec::from_iter(best.layout.segments());
-            let fresh = self.search(&layout.groups, machines, costs, (&held, 0.0), memory);
+            let fresh = self.among_trusted(machines, &held, memory, |machines, held| {
+                self.search(&layout.groups, machines, costs, (held, 0.0), memory)
+            });
             next = forecaster.worth_a_move(
                 layout,
                 vec![best.layout.clone(), fresh.layout],

@@ -8,16 +8,20 @@
 //!
 //! A change of rates that the model announces is not waited for. How many machines to use needs no rule of its own, since
 //! the forecast knows each number that has been tried by its measured wait.
+//!
+//! Before all that comes the rule for [`laggards`], the machines that hold the others up. Where neurons are dear to move, the
+//! plan has been made to last, and only that rule changes it.
 
 mod backoff;
 mod calibration;
-mod dear_moves;
+mod charges;
 mod evidence;
 mod history;
+mod laggards;
 mod losses;
+mod probation;
 mod profile;
 mod regression;
-mod stragglers;
 
 use std::ops::Range;
 
@@ -54,11 +58,20 @@ const LONGEST_OUTLOOK: Step = 10_000_000;
 /// A plan to change to.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ProposedPlan {
-    /// For the same machines as the present one.
+    /// For the same machines as the present one, and after them for any of the [spares](Measured::spares).
     pub plan: Plan,
     /// The step at which it would best take over: the end of the measured window, which means as soon as can be, or
     /// a later one, after which the model's stimuli change. That is proposed again at each commit until then.
     pub at: Step,
+    /// The places of the machines that give up all their neurons because they have held the others up.
+    pub laggards: Vec<usize>,
+}
+
+impl ProposedPlan {
+    /// One that is not made for any laggards.
+    pub fn new(plan: Plan, at: Step) -> Self {
+        Self { plan, at, laggards: Vec::new() }
+    }
 }
 
 /// Makes a run's plans: for new members, and from what windows took.
@@ -145,15 +158,12 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
-        if held.is_empty()
-            && let Some(plan) = self.sparing_stragglers(&machines, &costs, memory)
-        {
-            return plan;
-        }
         let new_power: f64 =
             members.iter().filter(|(_, place)| place.is_none()).map(|(it, _)| it.power()).sum();
         let new_share = new_power / machines.iter().map(Machine::power).sum::<f64>();
-        self.search(&groups, &machines, &costs, (&held, new_share), memory)
+        self.among_trusted(&machines, &held, memory, |machines, held| {
+            self.search(&groups, machines, &costs, (held, new_share), memory)
+        })
     }
 
     /// Machines that have just joined have the `new_share` of the power.
@@ -216,19 +226,23 @@ impl<'a> Balancer<'a> {
         if self.now_s % RETRY_S + window.wall_s >= RETRY_S && !self.must_last(&plan.machines) {
             history.prior.forget_idle_machines(self.carrier);
         }
+        let has_probation_ended = probation::serve(&mut history.prior, window);
         self.now_s += window.wall_s;
         self.rest = window.steps.end..until.min(window.steps.end.saturating_add(LONGEST_OUTLOOK));
         let saved_s = history.challenger.as_ref().map_or(0.0, |challenger| {
             let present = history.calibrated(&self.graph, &profile);
             self.saving_s(&present, challenger, &window.steps)
         });
+        let rates_hz = profile.rates_hz.clone();
         let present = history.push(&self.graph, profile, saved_s);
-        let proposal = if self.must_last(&plan.machines) {
-            history.watch.push(&present, window);
-            self.propose_lasting(&mut history, window, memory)
-        } else {
-            self.propose(&mut history, &present, window, until, memory)
-        };
+        history.ledger.push(self.charges(&present, window, &rates_hz));
+        let is_dear = self.must_last(&plan.machines);
+        let relief = self.propose_relief(&mut history, &present, window, memory);
+        history.proposed = history.proposed.or(relief.is_some().then_some(Cause::Laggard));
+        let proposal = relief.or_else(|| match is_dear {
+            true => has_probation_ended.then(|| self.propose_return(&history, &present, window, memory))?,
+            false => self.propose(&mut history, &present, window, until, memory),
+        });
         history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
         history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);
         self.history = Some(history);
@@ -255,7 +269,7 @@ impl<'a> Balancer<'a> {
             phases.clone().take_while(is_near).find_map(|steps| repaying(steps, Moving::after(usize::MAX)));
         let proposal = if let Some(layout) = history.way_back() {
             let plan = Plan::of(&present.forecaster(&self.graph), layout.clone(), &self.options);
-            memory.fits(&plan).then_some(ProposedPlan { plan, at: now })
+            memory.fits(&plan).then_some(ProposedPlan::new(plan, now))
         } else if history.has_lost(self.backoff.threshold_s(cause, self.now_s, window.move_s)) {
             // A plan for the present rates is of use only until they change again.
             let change = phases.next().filter(|_| cause == Cause::Rates).map(|phase| phase.start);
@@ -286,12 +300,15 @@ impl<'a> Balancer<'a> {
             plan = Some(self.refined(&present, moving, memory))
                 .filter(|plan| pays(plan) && memory.fits(plan))?;
         }
-        Some(ProposedPlan { plan, at: steps.start })
+        Some(ProposedPlan::new(plan, steps.start))
     }
 
     fn refined(&self, plan: &Plan, moving: Moving, memory: &dyn Memory) -> Plan {
         let held = Vec::from_iter(plan.layout.segments());
-        Plan::refine(&plan.forecaster(&self.graph), &held, moving, &self.options, memory)
+        self.among_trusted(&plan.machines, &held, memory, |machines, held| {
+            let forecaster = Forecaster::new(&self.graph, &plan.layout.groups, machines, &plan.costs);
+            Plan::refine(&forecaster, held, moving, &self.options, memory)
+        })
     }
 
     /// How much sooner some `steps` are surely over with an `other` layout than with the `present` plan.

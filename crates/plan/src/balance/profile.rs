@@ -1,18 +1,19 @@
 //! What windows took, for each of their steps.
 
+use std::collections::BTreeMap;
 use std::iter::zip;
 use std::ops::Range;
 
 use ranvier_model::{Network, Step};
 
 use crate::machine::hosts;
-use crate::{Plan, Rank};
+use crate::{Machine, Plan, Rank};
 
 /// Rates count as changed if they change a rank's share of the work by this factor.
 const CHANGE_OF_RATES: f64 = 1.25;
 
 /// What one committed window took.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Measured {
     /// The step at which it began, and that at which it ended.
     pub steps: Range<Step>,
@@ -20,8 +21,8 @@ pub struct Measured {
     pub spikes: Vec<u64>,
     /// By rank: computing, handling messages, and waiting for a core that another program had taken.
     pub busy_s: Vec<f64>,
-    /// By rank: that waiting for a core.
-    pub queued_s: Vec<f64>,
+    /// How long a rank has waited for the spikes of the machine at some place. A wait for several is divided among them.
+    pub held_up_s: BTreeMap<(Rank, usize), f64>,
     /// By rank: the spikes that reached its synapses.
     pub synaptic_events: Vec<u64>,
     /// The time that the ranks took for it, with their waiting for each other but not for the store.
@@ -30,6 +31,17 @@ pub struct Measured {
     pub round_trips_s: Vec<([Rank; 2], f64)>,
     /// All that one change of plan costs.
     pub move_s: f64,
+    /// By the place of each machine that has ever stood still: how long ago it last did.
+    pub last_pauses_s: BTreeMap<usize, f64>,
+    /// The machines outside the plan that could take the place of one in it.
+    pub spares: Vec<Machine>,
+}
+
+impl Measured {
+    /// For how long the machine at this `place` has run without a pause.
+    pub(super) fn quiet_s(&self, place: usize) -> f64 {
+        self.last_pauses_s.get(&place).copied().unwrap_or(f64::INFINITY)
+    }
 }
 
 /// The mean step of a window, or the typical step of several.
@@ -41,7 +53,6 @@ pub(super) struct StepProfile {
     pub rates_hz: Vec<f64>,
     /// By rank, as in [`Measured`].
     pub busy_s: Vec<f64>,
-    pub queued_s: Vec<f64>,
     /// By rank: its neurons' updates and its synaptic events. These are counted, so unlike times they have no noise.
     pub operations: Vec<f64>,
     /// By rank: the events alone.
@@ -56,8 +67,7 @@ impl StepProfile {
     /// `None` if the window is empty, or is not one of this `plan`.
     pub fn new(network: &Network, plan: &Plan, window: &Measured) -> Option<Self> {
         let (steps, hosts) = (window.steps.len() as f64, hosts(plan.machines()));
-        let is_whole = [window.busy_s.len(), window.queued_s.len(), window.synaptic_events.len()]
-            == [hosts.len(); 3]
+        let is_whole = [window.busy_s.len(), window.synaptic_events.len()] == [hosts.len(); 2]
             && window.spikes.len() == network.populations.len();
         if !is_whole || window.steps.is_empty() || network.populations.is_empty() {
             return None;
@@ -79,7 +89,6 @@ impl StepProfile {
             rates_hz: rates_hz.collect(),
             // Threads also wait for a core while they wait for their peers, so a sum can exceed the whole.
             busy_s: window.busy_s.iter().map(|busy_s| busy_s.min(window.wall_s) / steps).collect(),
-            queued_s: window.queued_s.iter().map(|queued_s| queued_s / steps).collect(),
             operations,
             events,
             noise: 0.0,
@@ -101,7 +110,6 @@ impl StepProfile {
             step_s: midmean(profiles.iter().map(|it| it.step_s)),
             rates_hz: each(|it| &it.rates_hz),
             busy_s: each(|it| &it.busy_s),
-            queued_s: each(|it| &it.queued_s),
             operations: each(|it| &it.operations),
             events: each(|it| &it.events),
             noise: midmean(jumps.filter(|jump| jump.is_finite())).max(0.0) / (profiles.len() as f64).sqrt(),

@@ -7,19 +7,18 @@ use std::ops::Range;
 use super::RunForecaster;
 use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
-use crate::search::STRAGGLER_SPEED;
 use crate::{Memory, Options, Placement, Plan};
 
 impl RunForecaster<'_> {
     /// The quickest such plan that fits, if the lost neurons have to catch up by so many `steps_behind`.
     pub fn plan_after_loss(&self, steps_behind: f64, options: &Options, memory: &dyn Memory) -> Option<Plan> {
-        // Stragglers inherit only if the others lack the memory.
-        let spares_stragglers = options.placement == Placement::Auto
-            && self.mean.machines.iter().any(|it| it.speed < STRAGGLER_SPEED);
-        let among = |least_speed: f64| {
-            self.dealt_among(&|it| self.mean.machines[it].speed >= least_speed, steps_behind, options, memory)
-        };
-        let quickest = spares_stragglers.then(|| among(STRAGGLER_SPEED)).flatten().or_else(|| among(0.0));
+        // Machines on probation inherit only if the others lack the memory.
+        let is_trusted = |machine: usize| !self.mean.machines[machine].is_on_probation();
+        let spares_some =
+            options.placement == Placement::Auto && !(0..self.mean.machines.len()).all(is_trusted);
+        let among =
+            |is_heir: &dyn Fn(usize) -> bool| self.dealt_among(is_heir, steps_behind, options, memory);
+        let quickest = spares_some.then(|| among(&is_trusted)).flatten().or_else(|| among(&|_| true));
         quickest.or_else(|| self.dealt_among_largest(steps_behind, options, memory))
     }
 

@@ -14,7 +14,7 @@ use std::iter::zip;
 
 use super::RunForecaster;
 use crate::forecast::{Bin, greatest};
-use crate::search::{STRAGGLER_SPEED, shortest};
+use crate::search::shortest;
 
 /// No pool gets more than this many times its share of the state. Its machines are not quite even among themselves.
 const MOST_STATE: f64 = 1.2;
@@ -92,14 +92,12 @@ impl RunForecaster<'_> {
         Some(pools)
     }
 
-    /// Gives each machine that is in no pool, and is no straggler, to the one that computes longest.
+    /// Gives each machine that is in no pool to the one that computes longest.
     fn with_all_machines(&self, mut pools: Vec<Pool>) -> Vec<Bin> {
         let used = BTreeSet::from_iter(pools.iter().flat_map(|pool| pool.bin.machines.clone()));
         let time_s =
             |pool: &Pool| zip(pool.steps_s(), &self.phases).map(|(step_s, it)| step_s * it.0).sum::<f64>();
-        for machine in (0..self.mean.machines.len()).filter(|machine| {
-            !used.contains(machine) && self.mean.machines[*machine].speed >= STRAGGLER_SPEED
-        }) {
+        for machine in (0..self.mean.machines.len()).filter(|machine| !used.contains(machine)) {
             let slowest = pools.iter_mut().max_by(|a, b| time_s(a).total_cmp(&time_s(b)));
             slowest.into_iter().for_each(|pool| self.add_machine(pool, machine));
         }

@@ -11,9 +11,9 @@ pub(crate) use self::bisection::shortest;
 pub(crate) use self::cutting::Cutter;
 use self::filling::Filler;
 use self::packing::Packer;
+use crate::Placement;
 use crate::forecast::{Bin, Forecaster, greatest};
 use crate::placement::{Layout, Segment, overlaps};
-use crate::{Machine, Placement};
 
 /// A machine that works already, or a packing that may move fewer neurons, is looked at unless it is worse by this factor.
 const HEAD_START: f64 = 1.35;
@@ -27,10 +27,6 @@ const LOOSER: f64 = 1.117;
 const PRICE_OF_LOAD: f64 = 0.1;
 /// It counts more in a run's first plan, since any of its machines may turn out to be slow.
 const FIRST_PRICE_OF_LOAD: f64 = 0.5;
-/// A machine below this speed most often stalls, because it shares its cores, and giving it less to do does not cure that.
-/// So the slowest of those stand by, up to the second share of all the power, and beyond that if they are known to share.
-pub(crate) const STRAGGLER_SPEED: f64 = 0.65;
-const DISPENSABLE: f64 = 0.03;
 /// The ranks of a machine need not be even if they take less than this share of the slowest machine's time.
 const UNHURRIED: f64 = 0.97;
 /// How many ways of packing are cut into ranks for a closer look.
@@ -150,7 +146,7 @@ impl Search<'_> {
         };
 
         let present = forecaster.bins(self.held.iter().cloned());
-        let best_first = self.best_first(&present, least_machines);
+        let best_first = self.best_first(&present);
         let is_allowed = |bins: &Vec<Bin>| {
             machine_count(bins) >= least_machines
                 && bins.iter().flat_map(|bin| &bin.machines).all(|machine| best_first.contains(machine))
@@ -200,22 +196,12 @@ impl Search<'_> {
     }
 
     /// The machines that may work, those with good links first and then by their power. One that works already has a head start.
-    fn best_first(&self, present: &[Bin], least_machines: usize) -> Vec<usize> {
+    fn best_first(&self, present: &[Bin]) -> Vec<usize> {
         let machines = self.forecaster.machines;
         let mut merits: Vec<f64> = machines.iter().map(|machine| machine.power()).collect();
         present.iter().flat_map(|bin| &bin.machines).for_each(|&machine| merits[machine] *= HEAD_START);
         let mut order =
             Vec::from_iter((0..machines.len()).filter(|machine| !self.left_out.contains(machine)));
-        order.sort_by(|&a, &b| machines[b].speed.total_cmp(&machines[a].speed));
-        let mut spare_power = DISPENSABLE * machines.iter().map(Machine::power).sum::<f64>();
-        while let Some(slowest) = order.last().map(|&slowest| &machines[slowest])
-            && order.len() > least_machines
-            && slowest.speed < STRAGGLER_SPEED
-            && (slowest.power() < spare_power || slowest.is_crowded)
-        {
-            spare_power -= slowest.power();
-            order.pop();
-        }
         order.sort_by(|&a, &b| {
             machines[a]
                 .extra_latency_s

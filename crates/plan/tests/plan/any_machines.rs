@@ -34,10 +34,10 @@ impl Memory for PercentOf<'_> {
 
 fn machine() -> impl Strategy<Value = Machine> {
     let (percent, speed) = (select(&[0, 5, 40, 100, 100]), select(&[0.01, 0.2, 0.6, 1.0, 1.0, 3.0]));
-    (1..4u32, 1..5u32, 1..9u32, percent, speed, select(&[0.0, 0.0, 0.5])).prop_map(
-        |(ranks, threads, cores, percent, speed, stolen_share)| Machine {
+    (1..4u32, 1..5u32, 1..9u32, percent, speed, select(&[0.0, 0.0, 30.0])).prop_map(
+        |(ranks, threads, cores, percent, speed, probation_s)| Machine {
             speed,
-            stolen_share,
+            probation_s,
             ..Machine::new(ranks, threads, cores, percent)
         },
     )

@@ -197,9 +197,10 @@ fn does_without_one_of_four_machines_if_another_program_has_half_of_each_of_its_
     let network = ordinary_network(1, 1, 0);
     let mut world = World::new(&network, machines(4, 1, 8, 8), 100e-6);
     world.run(10.0);
-    (world.speeds[1], world.crowded) = (0.4, Some(1));
-    assert_eq!((world.run(5.0), world.machines_used()), (1, vec![0, 2, 3]));
-    (world.speeds[1], world.crowded) = (1.0, None);
+    (world.speeds[1], world.stalls_s[1]) = (0.4, world.step_s());
+    // A smaller share is tried first, and does not shorten its stalls.
+    assert_eq!((world.run(10.0), world.machines_used()), (2, vec![0, 2, 3]));
+    (world.speeds[1], world.stalls_s[1]) = (1.0, 0.0);
     world.run(220.0);
     assert_eq!(world.machines_used().len(), 4);
 }

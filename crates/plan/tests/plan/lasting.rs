@@ -100,28 +100,12 @@ fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
     let (stall_s, quick) =
         (1.5 * world.busy_s()[0], Vec::from_iter((0..32).filter(|it| ![15, 28].contains(it))));
     (world.stalls_s[15], world.stalls_s[28]) = (stall_s, stall_s);
-    assert_eq!((world.run(25.0), world.machines_used()), (1, quick));
+    // They cost a fifth of the time, and their move is forecast to take 14 s.
+    assert_eq!((world.run(80.0), world.machines_used()), (1, quick));
     assert!(world.moves[0].1 < 0.1, "{:?}", world.moves);
     let next =
         world.balancer.plan_after_loss(&without(&world.plan, 31).0, &world.plan, 10_000, 90_000, &Unlimited);
     assert_eq!(working(&next.unwrap()), 29);
-}
-
-#[test]
-fn a_few_machines_whose_hosts_have_been_stalling_them_stand_by_from_the_start_if_the_rest_have_room() {
-    let network = learning_network(2, 13, 4);
-    let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(100_000);
-    let idle = |usual, needed| {
-        let mut members = Vec::from_iter(
-            machines(16, 2, 4, 8).into_iter().map(|it| (Machine { stolen_share: usual, ..it }, None)),
-        );
-        [(0, 0.2), (5, 0.3), (9, 0.25)]
-            .into_iter()
-            .for_each(|(place, share)| members[place].0.stolen_share = share);
-        let works = balancer.plan_for(&members, None, Some(1e-3), &MemoryOf(needed)).working_machines();
-        Vec::from_iter((0..16).filter(|&place| !works[place]))
-    };
-    assert_eq!([idle(0.03, 1), idle(0.03, 16), idle(0.2, 1)], [vec![5, 9], vec![], vec![]]);
 }
 
 /// On 32 virtual machines the slowest computed for half of the time, and each move cost over a minute.
@@ -205,7 +189,8 @@ fn it_does_move_away_from_a_slow_machine_if_the_rest_of_the_run_repays_that() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 4);
     (world.speeds[1], world.move_s) = (0.5, 3.0);
-    assert!(world.run(30.0) >= 1);
+    // Building and sending an eighth of all synapses is forecast to take 20 s, and the waiting has to cost as much first.
+    assert_eq!((world.run(30.0), world.run(30.0)), (0, 1));
     let imbalance = imbalance(&mut world);
     assert!(imbalance < 1.25, "{imbalance}");
 }

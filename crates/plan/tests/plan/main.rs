@@ -6,6 +6,7 @@ mod choices;
 mod delays;
 mod estimates;
 mod fixtures;
+mod laggards;
 mod lasting;
 mod memory;
 mod routing;

@@ -247,11 +247,11 @@ proptest! {
                 steps: 0..100,
                 spikes: spikes[..network.populations.len()].to_vec(),
                 busy_s: (0..new.ranks()).map(|rank| (1 + spikes[rank as usize % 40]) as f64 / 1e3).collect(),
-                queued_s: vec![0.0; new.ranks() as usize],
                 synaptic_events: vec![1000; new.ranks() as usize],
                 wall_s: 2.0,
                 round_trips_s: Vec::new(),
                 move_s: 0.0,
+                ..Measured::default()
             };
             let refined = balancer.observe(&new, &measured, 1000, &Unlimited).map_or(new.clone(), |it| it.plan);
             assert_transfers_lead_to(&network, &new, &refined, &Vec::from_iter((0..next.len()).map(Some)));

@@ -1,6 +1,6 @@
 //! A cluster that runs plans on paper. Its costs, and its ways of waiting, differ from the planner's on purpose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use fastrand::Rng;
@@ -82,8 +82,10 @@ pub struct World<'a> {
     pub speeds: Vec<f64>,
     /// What each machine loses in a step if it has any neurons, however few.
     pub stalls_s: Vec<f64>,
-    /// A machine that reports half of its time as spent in the queue for a core.
-    pub crowded: Option<usize>,
+    /// The share of the time for which each machine stands still, for a second or so at a time.
+    pub pauses: Vec<f64>,
+    /// Machines outside the plan that it may call on.
+    pub spares: usize,
     /// Between any two machines, and what each of them adds to that.
     pub round_trip_s: f64,
     pub poor_links_s: Vec<f64>,
@@ -106,6 +108,8 @@ pub struct World<'a> {
     pub rng: Rng,
     /// By how much a spell slows each machine now.
     slowdowns: Vec<f64>,
+    /// When each machine has last stood still.
+    last_pauses_s: BTreeMap<usize, f64>,
     pending: Option<ProposedPlan>,
     /// The step at which each phase of the stimuli begins, and its rates.
     phases: Vec<(Step, Vec<f64>)>,
@@ -127,7 +131,9 @@ impl<'a> World<'a> {
             hot_patch: (0..0, 1.0),
             speeds: vec![1.0; machines.len()],
             stalls_s: vec![0.0; machines.len()],
-            crowded: None,
+            pauses: vec![0.0; machines.len()],
+            spares: 0,
+            last_pauses_s: BTreeMap::new(),
             round_trip_s,
             poor_links_s: vec![0.0; machines.len()],
             round: |machines| 0.4 * machines.powf(0.45),
@@ -225,11 +231,43 @@ impl<'a> World<'a> {
 
     /// A step without noise.
     pub fn step_s(&self) -> f64 {
-        self.step_with(&self.busy_s())
+        self.step_with(&self.busy_s(), &self.poor_links_s) / (1.0 - self.paused_share())
+    }
+
+    /// The share of the time for which some working machine stands still.
+    fn paused_share(&self) -> f64 {
+        self.machines_used().into_iter().map(|machine| self.pauses[machine]).sum()
+    }
+
+    /// How long each machine waits for each other in a step. It waits from the end of its own work, and divides that time among
+    /// those whose spikes have yet to come.
+    fn waits_s(&self, busy_s: &[f64]) -> Vec<([usize; 2], f64)> {
+        let done_s = |machine| self.plan.ranks_of(machine).map(|it| busy_s[it as usize]).fold(0.0, f64::max);
+        let (used, step_s) = (self.machines_used(), self.step_with(busy_s, &self.poor_links_s));
+        let sound_step_s = self.step_with(busy_s, &vec![0.0; self.machines.len()]);
+        let latency_s = sound_step_s - used.iter().map(|&it| done_s(it)).fold(0.0, f64::max);
+        let is_late = |machine: usize| self.poor_links_s[machine] > 0.0;
+        let mut waits_s = Vec::new();
+        for &waiter in &used {
+            let arrival_s = |it| if is_late(it) || is_late(waiter) { step_s } else { done_s(it) + latency_s };
+            let mut arrivals =
+                Vec::from_iter(used.iter().filter(|&&it| it != waiter).map(|&it| (arrival_s(it), it)));
+            arrivals.sort_by(|a, b| a.0.total_cmp(&b.0));
+            let (mut now_s, mut share_s) = (done_s(waiter), 0.0);
+            for (nth, &(at_s, awaited)) in arrivals.iter().enumerate() {
+                share_s += (at_s - now_s).max(0.0) / (arrivals.len() - nth) as f64;
+                now_s = now_s.max(at_s);
+                waits_s.push((
+                    [waiter, awaited],
+                    share_s + self.pauses[awaited] * step_s / (1.0 - self.paused_share()),
+                ));
+            }
+        }
+        waits_s
     }
 
     /// Machines are tied to each other by the projections between them, the shortest delays first.
-    fn step_with(&self, busy_s: &[f64]) -> f64 {
+    fn step_with(&self, busy_s: &[f64], poor_links_s: &[f64]) -> f64 {
         let (network, homes) = (self.network, self.homes());
         let busiest_s =
             |machine| self.plan.ranks_of(machine).map(|rank| busy_s[rank as usize]).fold(0.0, f64::max);
@@ -253,7 +291,7 @@ impl<'a> World<'a> {
                 (touched.len() > 1, touched.into_iter().flatten().collect());
             if is_new {
                 let work_s = all.iter().map(|&machine| busiest_s(machine)).fold(0.0, f64::max);
-                let poorest_s = all.iter().map(|&machine| self.poor_links_s[machine]).fold(0.0, f64::max);
+                let poorest_s = all.iter().map(|&machine| poor_links_s[machine]).fold(0.0, f64::max);
                 // As on real machines, the slowest link in any split area paces them all, and few links between areas are tight.
                 let width = if source / 2 == target / 2 {
                     all.len().max(in_splits.len()) as f64
@@ -302,7 +340,7 @@ impl<'a> World<'a> {
         let end = (start + steps).min(self.until).min(self.pending.as_ref().map_or(Step::MAX, |due| due.at));
         let (mut busy_s, mut spikes, mut wall_s) =
             (vec![0.0; factors.len()], vec![0; self.network.populations.len()], 0.0);
-        let mut synaptic_events = vec![0; factors.len()];
+        let (mut synaptic_events, mut held_up_s) = (vec![0; factors.len()], BTreeMap::new());
         while self.step < end {
             let next_phase = self.phases.iter().map(|&(start, _)| start).find(|&start| start > self.step);
             let steps = next_phase.unwrap_or(end).min(end) - self.step;
@@ -317,29 +355,41 @@ impl<'a> World<'a> {
             }
             let events = self.sum_by_rank(|_, _, events, _| events * f64::from(steps));
             synaptic_events.iter_mut().zip(events).for_each(|(sum, events)| *sum += events as u64);
-            wall_s += self.step_with(&step_s) * f64::from(steps);
+            wall_s +=
+                self.step_with(&step_s, &self.poor_links_s) * f64::from(steps) / (1.0 - self.paused_share());
+            for ([waiter, awaited], wait_s) in self.waits_s(&step_s) {
+                *held_up_s.entry((self.plan.ranks_of(waiter).start, awaited)).or_default() +=
+                    wait_s * f64::from(steps);
+            }
             self.step += steps;
         }
         self.elapsed_s += wall_s;
+        for (machine, &share) in self.pauses.iter().enumerate().filter(|&(_, &share)| share > 0.0) {
+            self.last_pauses_s.insert(machine, self.elapsed_s);
+            // Most pauses come while it computes.
+            let ranks = self.plan.ranks_of(machine).map(|rank| rank as usize);
+            ranks
+                .for_each(|rank| busy_s[rank] += if busy_s[rank] > 0.0 { 0.6 * share * wall_s } else { 0.0 });
+        }
 
         let used = self.machines_used();
         // Some pings of a plan's first window have waited for their peers to take it up.
         let is_first = self.moves.last().is_some_and(|&(step, _)| step == start);
-        let held_up_s = |machine: usize| if is_first && machine % 5 == 2 { 0.2 } else { 0.0 };
+        let delayed_s = |machine: usize| if is_first && machine % 5 == 2 { 0.2 } else { 0.0 };
         let round_trips_s =
             used.iter().zip(used.iter().cycle().skip(1)).filter(|(a, b)| a != b).map(|(&a, &b)| {
                 (
                     [a, b].map(|machine| self.plan.ranks_of(machine).start),
-                    (self.round_trip_s + held_up_s(a) + self.poor_links_s[a] + self.poor_links_s[b])
+                    (self.round_trip_s + delayed_s(a) + self.poor_links_s[a] + self.poor_links_s[b])
                         * (1.1 + 0.8 * self.rng.f64()),
                 )
             });
         let measured = Measured {
             steps: start..end,
             spikes,
-            queued_s: (0..self.plan.ranks())
-                .map(|it| if self.crowded == Some(self.plan.machine_of(it)) { wall_s / 2.0 } else { 0.0 })
-                .collect(),
+            held_up_s,
+            last_pauses_s: self.last_pauses_s.iter().map(|(&it, at_s)| (it, self.elapsed_s - at_s)).collect(),
+            spares: vec![self.machines[0]; self.spares],
             busy_s,
             synaptic_events,
             wall_s,
@@ -351,7 +401,15 @@ impl<'a> World<'a> {
         match self.pending.take() {
             Some(due) if due.at <= end => {
                 self.elapsed_s += self.move_s;
-                self.adopt(due.plan, &Vec::from_iter((0..self.machines.len()).map(Some)));
+                let (places, count) =
+                    (Vec::from_iter((0..self.machines.len()).map(Some)), due.plan.machines().len());
+                self.spares -= count - places.len();
+                self.machines.resize(count, self.machines[0]);
+                self.speeds.resize(count, 1.0);
+                [&mut self.stalls_s, &mut self.pauses, &mut self.poor_links_s]
+                    .into_iter()
+                    .for_each(|it| it.resize(count, 0.0));
+                self.adopt(due.plan, &places);
             }
             Some(later) => self.pending = Some(later),
             // Ranks are half a window past the commit when they hear of a plan.
@@ -379,9 +437,9 @@ impl<'a> World<'a> {
         let plan = self.balancer.plan_for(&members, Some(&self.plan), Some(probe_s), &Unlimited);
         self.machines = members.into_iter().map(|(machine, _)| machine).collect();
         self.speeds = old_places.iter().map(|place| place.map_or(1.0, |old| self.speeds[old])).collect();
-        self.stalls_s = old_places.iter().map(|place| place.map_or(0.0, |old| self.stalls_s[old])).collect();
-        self.poor_links_s =
-            old_places.iter().map(|place| place.map_or(0.0, |old| self.poor_links_s[old])).collect();
+        for faults in [&mut self.stalls_s, &mut self.pauses, &mut self.poor_links_s] {
+            *faults = old_places.iter().map(|place| place.map_or(0.0, |old| faults[old])).collect();
+        }
         self.adopt(plan, &places);
         self.moves.pop().expect("it was just added").1
     }

@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::time::ClockId;
 use nix::unistd::{Pid, gethostname, gettid};
 use procfs::process::Process;
-use procfs::{Current, CurrentSI, KernelStats, Meminfo};
+use procfs::{Current, Meminfo};
 
 /// The number in an environment variable.
 pub fn number_in(variable: &str) -> Option<u32> {
@@ -24,16 +24,6 @@ pub fn thread_cpu_time() -> Duration {
 pub fn cores() -> u32 {
     let usable = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     number_in("SLURM_CPUS_ON_NODE").map_or(usable, |allocated| allocated.clamp(1, usable))
-}
-
-/// Of the time in which its cores have wanted to run since it booted, the share that a virtual machine's host has taken.
-pub fn stolen_share() -> f32 {
-    /// So many ticks count as undisturbed, since a machine that has hardly worked says little.
-    const DOUBT: u64 = 500;
-    KernelStats::current().map_or(0.0, |KernelStats { total, .. }| {
-        let stolen = total.steal.unwrap_or(0);
-        stolen as f32 / (stolen + total.user + total.nice + total.system + DOUBT) as f32
-    })
 }
 
 /// What Slurm has allocated on this node. Not every site enforces it by a cgroup.

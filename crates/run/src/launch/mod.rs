@@ -91,7 +91,7 @@ impl Launch {
         // Nobody knows how long a script will go on, and it is not refused for what that might take.
         let end =
             if settings.until == OPEN_END { experiment.change_at.unwrap_or(0) + 1 } else { settings.until };
-        let mut resources = Resources::new(&network, &self.layout, longest_window, end)?;
+        let resources = Resources::new(&network, &self.layout, longest_window, end)?;
         network.index_lists()?;
         settings.window = window_for_state(
             settings.window,
@@ -107,7 +107,6 @@ impl Launch {
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));
         if !self.is_alone() {
-            resources.machine.stolen_share = crate::host::stolen_share();
             settings.kept_state_bytes = kept_state_bytes(&resources.machine);
         }
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::{Config, Engine, Tally};
-use ranvier_epoch::{Assignment, Effort, Origin, PhaseTimes, RankEvent, WindowTracker};
+use ranvier_epoch::{Assignment, Effort, HoldUps, Origin, PhaseTimes, RankEvent, WindowTracker};
 use ranvier_exchange::KeptSpikes;
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::{Rank, has_neuron, neurons_without};
@@ -87,7 +87,13 @@ impl Computation {
                 piece_bytes(&resources.machine),
             ),
             outbox_bytes: resources.outbox_bytes(network, plan, rank),
-            stopwatch: Stopwatch::start(began, tally, resources.own_cores, *is_traced),
+            stopwatch: Stopwatch::start(
+                began,
+                tally,
+                HoldUps::new(plan, rank),
+                resources.own_cores,
+                *is_traced,
+            ),
             engine,
             neurons,
             waiting: waiting.map(Box::new),
@@ -121,6 +127,10 @@ impl Computation {
         let Self { epoch, rank, engine, joined_tally, stopwatch, recorder, waiting: None, .. } = self else {
             return;
         };
+        // Until then it may have waited for its peers to be built.
+        if engine.step() - self.start <= context.setup.network.memory_steps() {
+            return;
+        }
         let Some(effort) = stopwatch.poll_effort(|| engine.tally() + *joined_tally) else { return };
         let quickest = round_trips().into_iter().min_by_key(|&(_, time)| time);
         let effort = Effort {

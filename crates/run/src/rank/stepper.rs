@@ -295,10 +295,19 @@ impl<'a> Stepper<'a> {
     /// Sleeps until there is a frame, a command or room in the outbox. A rank that `is_held` waits for the
     /// leader or the store, and not for other ranks.
     fn wait(&mut self, is_held: bool) -> Result<(), Interruption> {
-        let peer = lock(self.exchange).waiting_for().filter(|_| !is_held);
-        self.context.rank_progress.begin_wait(peer, self.computation.stopwatch.now());
+        let (exchange, began) = (lock(self.exchange), self.computation.stopwatch.now());
+        let peer = exchange.waiting_for().filter(|_| !is_held);
+        if peer.is_some() {
+            self.computation.stopwatch.hold_ups.begin_wait(exchange.awaited());
+        }
+        drop(exchange);
+        self.context.rank_progress.begin_wait(peer, began);
         self.receive(LONGEST_WAIT, if is_held { Phase::Commit } else { Phase::Wait(None) })?;
-        self.context.rank_progress.end_wait(self.computation.stopwatch.now());
+        let stopwatch = &mut self.computation.stopwatch;
+        self.context.rank_progress.end_wait(stopwatch.now());
+        // A wait that far outlasts its limit was a pause of this process, and no peer's doing.
+        let waited = Some(stopwatch.now() - began).filter(|&time| time < LONGEST_WAIT * 9 / 8);
+        stopwatch.hold_ups.end_wait(waited.unwrap_or_default());
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::mem;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use ranvier_engine::Tally;
-use ranvier_epoch::{Effort, PhaseTimes};
+use ranvier_epoch::{Effort, HoldUps, PhaseTimes};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 
@@ -17,18 +17,20 @@ use crate::host;
 const AWAITED_PEERS: usize = 3;
 /// A shorter lap is shown as part of the span before it.
 const SHORTEST_SPAN: Duration = Duration::from_micros(2);
-/// In a window that has lasted for the first time, a rank tells of its effort at intervals of the second.
-const LONG_WINDOW: Duration = Duration::from_secs(2);
+/// A rank tells of its effort when it begins an epoch, and regularly in a window that has lasted this long.
+const LONG_WINDOW: Duration = Duration::from_millis(1600);
 const EFFORT_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct Stopwatch {
+    pub hold_ups: HoldUps,
     build: Duration,
     last_lap: Instant,
     /// The times since they were last reported.
     laps: Laps,
     /// Up to then: the build, all computing and exchanging, and all waiting for other ranks.
     totals: [Duration; 3],
-    effort_due: Instant,
+    /// `None` before the first.
+    effort_due: Option<Instant>,
     /// If the rank is traced: the spans since the last were taken, and the time of the last lap since 1970.
     trace: Option<(Vec<PhaseSpan>, Duration)>,
     core: Core,
@@ -56,14 +58,15 @@ enum Core {
 
 impl Stopwatch {
     /// Starts at the first step of a rank whose build `began` earlier, and whose engine has counted `tally` so far.
-    pub fn start(began: Instant, tally: Tally, own_cores: bool, is_traced: bool) -> Self {
+    pub fn start(began: Instant, tally: Tally, hold_ups: HoldUps, own_cores: bool, is_traced: bool) -> Self {
         let (now, since_1970) = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH));
         Self {
+            hold_ups,
             build: now - began,
             last_lap: now,
             laps: Laps::default(),
             totals: [now - began, Duration::ZERO, Duration::ZERO],
-            effort_due: now + LONG_WINDOW,
+            effort_due: None,
             trace: is_traced.then(|| (Vec::new(), since_1970.unwrap_or_default())),
             core: match own_cores {
                 true => Core::Own { queued: ranvier_engine::time_queued() },
@@ -130,10 +133,10 @@ impl Stopwatch {
 
     /// The times and events of the rank's effort, if that is due.
     pub fn poll_effort(&mut self, tally: impl FnOnce() -> Tally) -> Option<Effort> {
-        if self.last_lap < self.effort_due {
+        if Some(self.last_lap) < self.effort_due {
             return None;
         }
-        self.effort_due = self.last_lap + EFFORT_INTERVAL;
+        self.effort_due = Some(self.last_lap + self.effort_due.map_or(LONG_WINDOW, |_| EFFORT_INTERVAL));
         let tally = tally();
         let [building, working, waiting] = self.totals_at(&tally);
         let (busy, queued) = match self.core {
@@ -142,7 +145,7 @@ impl Stopwatch {
         };
         Some(Effort {
             busy_s: (busy + queued).as_secs_f64(),
-            queued_s: queued.as_secs_f64(),
+            held_up_ms: self.hold_ups.totals_ms(),
             wall_s: (working + waiting).as_secs_f64(),
             building_s: building.as_secs_f64(),
             synaptic_events: tally.synaptic_events,
@@ -164,7 +167,7 @@ impl Stopwatch {
         messages: u64,
         round_trips: &[(Rank, Duration)],
     ) -> PhaseTimes {
-        (self.totals, self.effort_due) = (self.totals_at(&tally), self.last_lap + LONG_WINDOW);
+        (self.totals, self.effort_due) = (self.totals_at(&tally), Some(self.last_lap + LONG_WINDOW));
         let Laps { compute, exchange, wait, commit, wait_by_peer } = mem::take(&mut self.laps);
         let since = |before: &mut Duration, now: Duration| now.saturating_sub(mem::replace(before, now));
         let (running_share, queued) = match &mut self.core {
@@ -195,6 +198,7 @@ impl Stopwatch {
             storing_s: (tally.storing - self.tally.storing).as_secs_f64() * running_share,
             queued_s: queued.as_secs_f64(),
             awaited_s: in_seconds(&awaited),
+            held_up_s: self.hold_ups.end_window(),
             round_trips_s: in_seconds(round_trips),
             synaptic_events: tally.synaptic_events - self.tally.synaptic_events,
             messages: messages.saturating_sub(self.messages),

@@ -1,0 +1,48 @@
+# One rule for a machine that holds the others up
+
+**Decision.** Each machine is charged the waiting that it causes. It is relieved once that would have paid for the move, and then gets no neurons until it has been quiet for longer.
+The rule looks at waiting and not at its cause, so it covers slow cores, pauses and late messages alike.
+
+**The problem.** One machine of four that paused for 1.5 s of every 2 made a run about four times slower, to its end. No pause reached the timeout, so nobody gave it up. The balancer saw a slow machine and gave it less to do,
+which does not shorten a pause. It had five special cases for such machines, each with thresholds of its own: the kernel's time in the queue, a speed below 0.65, a watch that spared one machine in eight,
+the time that a host had stolen before the launch, and three factors of caution for learnt weights. None applied to four machines, and on 32 real ones three machines that were two to three times slower were never relieved.
+
+## Who is charged
+
+A rank notes, before each wait, which machines' spikes it lacks, and divides the wait among them. Commits and heartbeats carry those sums, so the rule needs no commit.
+
+| the charge of a machine | what was wrong with it |
+|---|---|
+| the waits that its frame ended, which commits already had | any frame ends a wait, also one that the rank does not need |
+| only waits for it alone | two machines that are equally slow are never waited for alone |
+| the longest wait for it, less its own longest wait | two machines that pause excuse each other |
+| the same, less only what the waiter did not share | a hub is charged the whole latency of the network, and so is a machine of a pool whom a loosely tied one follows |
+| **the wait, if it also computed longer, paused or has a poor link; or the median over its partners of the row above** | kept |
+
+The first four were ruled out on paper or in the simulated cluster, and the last two cases are unit tests. Subtracting its own wait in full charged a machine under a CPU quota 9% of the time where it cost 40%, since it is also
+stopped while it waits. So that only bounds the charge.
+
+Of that charge, what its neurons would cost on any machine is not its *fault*. The forecast of that is off by up to 30% for some areas.
+Without an allowance for this, a spare replaced a sound machine in a calm simulated run. With the allowance simply subtracted, two stalling machines of 32 were never relieved. So it fades out between 1.3 and 1.6 times the usual time.
+
+## When, and how
+
+A remedy is due when it would have saved its own cost, had it been taken at the best moment in the past. The window in which it would have saved most is left out, so one pause or a slow build moves nothing.
+
+- **A replacement comes first,** a machine that stands by or a `--spare`. The spare becomes a member in the same handover.
+- **A smaller share is tried only for plain slowness.** We first let the forecast choose. On real processes it gave a machine that paused a tenth of its share, and the run stayed four times slower.
+  Where moves are cheap, doing without a machine at once made steady runs on noisy machines change their plan up to 13 times in 330 s, so there the challengers go first.
+- **A smaller share of dear neurons must have paid for two moves,** unless the slowness has lasted 45 s. At the price of one, a fault that wandered among 16 machines every 20 to 40 s cost 6% more than never moving.
+- **Probation.** A machine that stands by shows only its pauses, which its own clock notices. Whether it is still slow shows only at work. So the time doubles with each relapse.
+  The quarantine of a machine that fell silent now also waits for that quiet. It is otherwise as it was, since it deals with losses and not with waiting.
+
+## Where the time went, on real processes
+
+The rule itself was the smaller part. These are single runs of 60,000 neurons that learn, on four machines of one core, where one pauses for 1.5 s of every 2.
+
+| change | by itself |
+|---|---|
+| the rule | decides at 16 s, and the handover is logged at 30 s |
+| ranks tell of their effort as soon as they have begun, not after 2 s | the first measurement at 6.5 s, not 10 |
+| the balancer may put off its rest while a rank is held up | it had rested for up to 5.6 s between two looks |
+| for such a move the ranks stop at once | 1 s from the decision to the log, not 13. They had proposed a step twice as far ahead as the slowest answer takes, and the pauses made the answers slow |
