@@ -161,9 +161,11 @@ impl Beginning<'_> {
                 let (keeps_state, mut built) = (build.keeps_state, None);
                 let mut arrived: Vec<(SavedState, PastSpikes)> = Vec::new();
                 let mut own = None;
-                if let Some(Computation { engine, recorder, kept, .. }) = earlier {
-                    let departure = handover.departure(self.assignment.ranks.start, self.room_for_state());
-                    let leave = || own = departure.run((&mut **engine, recorder, kept), &build.owned);
+                if let Some(Computation { engine, recorder, kept, neurons, .. }) = earlier {
+                    let departure =
+                        handover.departure(self.assignment.ranks.start, self.room_for_state() / 2);
+                    let leave =
+                        || own = departure.run((&mut **engine, recorder, kept), [neurons, &build.owned]);
                     arrived = self.migrate(&mut handover, transport, exchange, leave)?;
                     build.earlier = earlier.take().map(|earlier| earlier.engine);
                 }

@@ -11,12 +11,11 @@ use ranvier_engine::Engine;
 use ranvier_epoch::{Assignment, Moves};
 use ranvier_exchange::{Chunk, Exchange, KeptSpikes, Migration, PastSpikes, Transport};
 use ranvier_model::{Network, NeuronId};
-use ranvier_plan::Rank;
+use ranvier_plan::{Rank, neurons_without};
 use ranvier_store::SavedState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::catching_up::count;
 use super::context::Interruption;
 use super::rank_progress::RankProgress;
 use super::recorder::Recorder;
@@ -38,34 +37,33 @@ pub struct NeuronTransfer {
     leaving: Option<(Receiver<(Rank, Bytes)>, usize)>,
 }
 
-/// Copies the neurons that leave out of their engine, a lot at a time, while the links carry the lot before. Fresh memory for
-/// all of them would take longer to get than they take to send.
+/// Copies the neurons that leave out of their engine, and turns that copy into frames while the links carry them.
 pub struct Departure {
     outgoing: Vec<(Rank, Vec<Range<NeuronId>>)>,
     frames: SyncSender<(Rank, Bytes)>,
-    lot_bytes: usize,
 }
 
 impl Departure {
-    /// Gives the kept spikes of the neurons that are still `owned`, or `None` if the transfer was given up.
+    /// For an engine that `had` some neurons. Gives the kept spikes of those that are still `owned`, or `None` if the transfer
+    /// was given up.
     pub fn run(
         self,
         (engine, recorder, kept): (&mut dyn Engine, &Recorder, &mut KeptSpikes),
-        owned: &[Range<NeuronId>],
+        [had, owned]: [&[Range<NeuronId>]; 2],
     ) -> Option<PastSpikes> {
-        let mut lots = Vec::new();
+        // One copy for all receivers keeps all threads busy. A copy for each would search every row of a block again.
+        let (copy, mut messages) = (engine.save(&neurons_without(had, owned)), Vec::new());
         for (receiver, neurons) in &self.outgoing {
-            let lot_count = engine.state_bytes(neurons).div_ceil(self.lot_bytes).max(1);
-            let own = in_lots_of(count(neurons).div_ceil(lot_count), neurons).into_iter();
-            lots.extend(own.enumerate().map(|(nth, lot)| (nth, *receiver, lot)));
+            let own = copy.iter().flat_map(|states| neurons.iter().filter_map(|range| states.slice(range)));
+            let pieces = own.flat_map(|states| states.split(MESSAGE_BYTES));
+            messages.extend(pieces.enumerate().map(|(nth, states)| (nth, *receiver, states)));
         }
+        drop(copy);
         // The receivers take turns, so that several links are busy.
-        lots.sort_by_key(|&(nth, ..)| nth);
-        for (_, receiver, lot) in lots {
-            for states in engine.save(&lot).into_iter().flat_map(|states| states.split(MESSAGE_BYTES)) {
-                let state = SavedState { step: engine.step(), states: vec![states], in_flight: Vec::new() };
-                self.send(receiver, (state, PastSpikes::default()), false)?;
-            }
+        messages.sort_by_key(|&(nth, ..)| nth);
+        for (_, receiver, states) in messages {
+            let state = SavedState { step: engine.step(), states: vec![states], in_flight: Vec::new() };
+            self.send(receiver, (state, PastSpikes::default()), false)?;
         }
         let sets = Vec::from_iter(self.outgoing.iter().map(|(_, neurons)| &neurons[..]).chain([owned]));
         let mut pasts = kept.past_of(&sets).into_iter();
@@ -82,19 +80,6 @@ impl Departure {
 
 fn frames(message: &impl Serialize, is_last: bool) -> impl Iterator<Item = Bytes> {
     Migration::frames(postcard::to_stdvec(message).expect("it is plain data").into(), is_last)
-}
-
-/// Cuts some `neurons` into lots of this `size`. The last may be smaller.
-fn in_lots_of(size: usize, neurons: &[Range<NeuronId>]) -> Vec<Vec<Range<NeuronId>>> {
-    let (mut lots, mut taken) = (vec![Vec::new(); count(neurons).div_ceil(size)], 0);
-    for mut rest in neurons.iter().cloned() {
-        while !rest.is_empty() {
-            let part = rest.start..rest.start + rest.len().min(size - taken % size) as NeuronId;
-            lots[taken / size].push(part.clone());
-            (taken, rest.start) = (taken + part.len(), part.end);
-        }
-    }
-    lots
 }
 
 impl NeuronTransfer {
@@ -128,14 +113,14 @@ impl NeuronTransfer {
         receivers.chain(self.moves.senders.iter().copied())
     }
 
-    /// What has to run during the next call of [`migrate`](Self::migrate). It holds about `most_bytes` of state at a time.
+    /// What has to run during the next call of [`migrate`](Self::migrate). About `most_bytes` of it may wait in the links.
     pub fn departure(&mut self, rank: Rank, most_bytes: usize) -> Departure {
-        let ((frames, leaving), lot_bytes) = (sync_channel(FRAMES_AHEAD), most_bytes / 2);
-        self.leaving = Some((leaving, lot_bytes));
+        let (frames, leaving) = sync_channel(FRAMES_AHEAD);
+        self.leaving = Some((leaving, most_bytes));
         let mut outgoing = mem::take(&mut self.moves.outgoing);
         // Otherwise all ranks would begin with the same receiver.
         outgoing.sort_by_key(|&(receiver, _)| receiver.wrapping_sub(rank));
-        Departure { outgoing, frames, lot_bytes }
+        Departure { outgoing, frames }
     }
 
     /// Sends the neurons that leave and receives those that come, while another thread does some `work`. Spikes from
@@ -196,18 +181,5 @@ impl NeuronTransfer {
             building.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             Ok(arrived)
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lots_have_each_neuron_once_and_never_join_two_ranges() {
-        assert_eq!(
-            in_lots_of(4, &[0..3, 3..5, 9..14, 20..21]),
-            [vec![0..3, 3..4], vec![4..5, 9..12], vec![12..14, 20..21]]
-        );
     }
 }
