@@ -187,6 +187,7 @@ impl Computation {
             let output = self.recorder.take_events(&mut *self.engine);
             let phase_times = is_last.then(|| self.stopwatch.phase_times(self.tally(), 0, &[]));
             self.hand_over(context, output, phase_times);
+            self.send_trace(context);
         }
     }
 
@@ -198,6 +199,7 @@ impl Computation {
             let phase_times = Some(self.stopwatch.phase_times(self.tally(), messages_sent(), &[]));
             let unencoded = self.unencoded(context, output);
             context.outbox.push(Unencoded { phase_times, awaits_handover_at: Some(step), ..unencoded });
+            self.send_trace(context);
         }
     }
 
@@ -243,18 +245,20 @@ impl Computation {
         if is_whole {
             self.windows.finish_window(self.engine.step());
             self.saving_since = None;
-            let trace = self.stopwatch.take_spans().map(|spans| RankTrace {
-                epoch: self.epoch,
-                rank: self.rank,
-                spans,
-            });
-            trace.into_iter().for_each(|trace| context.send(Message::Trace(trace)));
+            self.send_trace(context);
         }
         true
     }
 
     pub fn lap(&mut self, phase: Phase) -> Duration {
         self.stopwatch.lap(phase, self.engine.step())
+    }
+
+    /// Sends the spans since the last time, if the rank is traced.
+    fn send_trace(&mut self, context: &RankContext) {
+        if let Some(spans) = self.stopwatch.take_spans() {
+            context.send(Message::Trace(RankTrace { epoch: self.epoch, rank: self.rank, spans }));
+        }
     }
 
     fn hand_over(&mut self, context: &RankContext, output: RankOutput, phase_times: Option<PhaseTimes>) {
