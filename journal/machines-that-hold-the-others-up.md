@@ -46,3 +46,19 @@ The rule itself was the smaller part. These are single runs of 60,000 neurons th
 | ranks tell of their effort as soon as they have begun, not after 2 s | the first measurement at 6.5 s, not 10 |
 | the balancer may put off its rest while a rank is held up | it had rested for up to 5.6 s between two looks |
 | for such a move the ranks stop at once | 1 s from the decision to the log, not 13. They had proposed a step twice as far ahead as the slowest answer takes, and the pauses made the answers slow |
+| the giver copies its neurons once | the move takes 0.8 s and not 2.1, with the pauses ended. See below |
+
+## What a move is made of
+
+A profile of one giver with 170 MB of learnt weights and three heirs, each on one core, in ms of processor time:
+
+| | before | after |
+|---|--:|--:|
+| the giver finds the synapses onto the neurons of each lot | 920 | none |
+| it copies their state | about 400 | about 250 |
+| it encodes, encrypts and sends that | about 400 | about 290 |
+| the busiest heir builds the synapses, once all have arrived | 320 | 280 |
+| it loads their state | about 150 | about 150 |
+
+The giver had copied a lot at a time, for one receiver, to spare fresh memory. Synapses lie by source, so each lot searched every row of its block again, and on one thread, since a lot is smaller than a block.
+Now it makes one copy of all that leaves, on all threads, as a save does. The check for room had always counted three such copies. This has not been timed on real machines, where 54 GB once took 66 s.
