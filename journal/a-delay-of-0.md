@@ -24,6 +24,8 @@ delay buffer, a step's spikes at a time, without them. That doubles the cost of 
 Neurons as equations get a second routine, which runs only the receptors' statements. Compiling those into the step would save a pass over the variables that they change. It would also make a population's programs
 depend on its projections, and would not do for receptors that take their spikes one by one. The pass skips each strip without early input, so the routine must leave a neuron with a sum of 0 exactly as it was, down to the sign of a zero.
 
+With 4,000 neurons at 6 Hz, a step with delays of 0 takes 4% longer than with delays of one step for `iaf_psc_exp`, and 18% longer for the same neuron as equations.
+
 ## Synapses that learn
 
 Brian runs a synapse's `on_pre` before the `on_post` of the same step. The engine already did that for a wholly axonal delay, and onto `iaf_psc_exp` it already took such a spike a step after it had arrived.

@@ -84,6 +84,9 @@ Whole steps of networks with 100 inputs a neuron and a Poisson drive, in ns of t
 
 `brunel.toml`, `sparse.toml` and `cobahh.toml` stayed within 1%. In 135 random models of equations, with drives, currents, noise and every method, the spikes and the bytes of the saved state were those of 3e61681d.
 
+127,400 resting neurons with one current take 0.67 ns where they took 1.91, and `iaf_psc_exp` takes 0.59. In two small regions that learn, with six variables a neuron, the neurons went from 4.5 to 3.2 ns on a busy host.
+A profile at a quieter time gave 1.4 ns to the loop, which seven columns in the second-level cache would allow in 1.1, 0.4 to the dense sums that plastic synapses leave, and 0.25 to the drive.
+
 **The prices.** An operation of a step now counts 0.04 ns in the place of 0.083. The adaptive solver's further substeps gained nothing, so their share of the estimate rose to match.
 
 ## What was tried and dropped
