@@ -2,6 +2,7 @@
 
 use ranvier_model::Step;
 use ranvier_store::{Commit, LogSummary, RunId, Store};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::{Cost, Epoch, Timeouts, Timing};
@@ -26,10 +27,30 @@ impl CostSoFar {
             timeout(Timeouts::default().store, store.commits(log, self.through..log.committed())).await;
         let mut meter = CostMeter { cost: self.cost, ..CostMeter::new(log) };
         for commit in missed.into_iter().flatten().flatten() {
-            meter.add(&commit, &Timing::of(&commit), launched);
+            let cost = meter.measure(commit.epoch, &Timing::of(&commit));
+            meter.add(&commit, commit.spikes.shares.len(), &cost, launched);
         }
         Some(meter.cost)
     }
+}
+
+/// A [`Timing`] without all that is by rank, as the [outline](ranvier_store::Outline) of a commit has it. The fields are those of
+/// a [`Cost`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct WindowCost {
+    build_s: f64,
+    synapses: u64,
+    synaptic_events: u64,
+    messages: u64,
+    peak_rss_bytes: u64,
+    update_s: f64,
+    deliver_s: f64,
+    exchange_s: f64,
+    wait_s: f64,
+    commit_s: f64,
+    /// Over all windows of its epoch so far.
+    busiest_over_mean: f64,
 }
 
 pub(crate) struct CostMeter {
@@ -68,33 +89,58 @@ impl CostMeter {
         }
     }
 
-    pub fn add(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
+    /// Sums up the `timing` of the next window, which this `epoch` commits.
+    pub fn summary_of(&self, epoch: u64, timing: &Timing) -> WindowCost {
+        WindowCost {
+            build_s: timing.build_s(),
+            synapses: timing.synapses,
+            synaptic_events: timing.synaptic_events,
+            messages: timing.messages,
+            peak_rss_bytes: timing.peak_rss_bytes,
+            update_s: timing.mean_s(&timing.update_us),
+            deliver_s: timing.mean_s(&timing.deliver_us),
+            exchange_s: timing.mean_s(&timing.exchange_us),
+            wait_s: timing.mean_s(&timing.wait_us),
+            commit_s: timing.mean_s(&timing.commit_us),
+            busiest_over_mean: largest_over_mean(&self.busy_s_with(epoch, timing)),
+        }
+    }
+
+    /// The same for a window that is committed, and so counts towards the later ones of its epoch.
+    pub fn measure(&mut self, epoch: u64, timing: &Timing) -> WindowCost {
+        let summary = self.summary_of(epoch, timing);
+        self.busy_s = (self.busy_s_with(epoch, timing), epoch);
+        summary
+    }
+
+    fn busy_s_with(&self, epoch: u64, timing: &Timing) -> Vec<f64> {
+        let (mut busy_s, (earlier_s, earlier_epoch)) = (timing.busy_s(), &self.busy_s);
+        if *earlier_epoch == epoch {
+            busy_s.iter_mut().zip(earlier_s).for_each(|(sum, earlier)| *sum += earlier);
+        }
+        busy_s
+    }
+
+    /// Counts a `commit` of so many `shares`.
+    pub fn add(&mut self, commit: &Commit, shares: usize, window: &WindowCost, launched: Instant) {
         let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
-        cost.machines = commit.spikes.shares.len() + self.standing_by;
+        cost.machines = shares + self.standing_by;
         cost.fewest_machines =
             if cost.steps == 0 { cost.machines } else { cost.fewest_machines.min(cost.machines) };
         if cost.steps == 0 {
-            cost.build_s =
-                ((self.epoch_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
+            cost.build_s = ((self.epoch_began - launched).as_secs_f64() + window.build_s).min(since_launch_s);
         }
         cost.steps += commit.end() - commit.start;
         cost.wall_s = since_launch_s - cost.build_s;
-        cost.synapses = timing.synapses;
-        cost.synaptic_events += timing.synaptic_events;
-        cost.messages += timing.messages;
-        cost.peak_rss_bytes = cost.peak_rss_bytes.max(timing.peak_rss_bytes);
-        cost.update_s += timing.mean_s(&timing.update_us);
-        cost.deliver_s += timing.mean_s(&timing.deliver_us);
-        cost.exchange_s += timing.mean_s(&timing.exchange_us);
-        cost.wait_s += timing.mean_s(&timing.wait_us);
-        cost.commit_s += timing.mean_s(&timing.commit_us);
-
-        let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
-        if *epoch == commit.epoch {
-            busy_s.iter_mut().zip(earlier_s).for_each(|(sum, earlier)| *sum += earlier);
-        }
-        cost.busiest_over_mean = largest_over_mean(&busy_s);
-        self.busy_s = (busy_s, commit.epoch);
+        (cost.synapses, cost.busiest_over_mean) = (window.synapses, window.busiest_over_mean);
+        cost.synaptic_events += window.synaptic_events;
+        cost.messages += window.messages;
+        cost.peak_rss_bytes = cost.peak_rss_bytes.max(window.peak_rss_bytes);
+        cost.update_s += window.update_s;
+        cost.deliver_s += window.deliver_s;
+        cost.exchange_s += window.exchange_s;
+        cost.wait_s += window.wait_s;
+        cost.commit_s += window.commit_s;
     }
 }
 

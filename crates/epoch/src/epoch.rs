@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use ranvier_model::Step;
@@ -35,6 +36,8 @@ pub struct Epoch {
     pub members: Vec<Member>,
     /// Who leads, why, and with what plan.
     pub metadata: EpochMetadata,
+    /// The places of the members by their ids, once one has been looked up. A leader looks up each machine again and again.
+    pub(crate) places: OnceLock<BTreeMap<u64, usize>>,
 }
 
 /// What an epoch's leader adds to the record.
@@ -189,6 +192,7 @@ impl Epoch {
             keep: epoch.keep.clone(),
             members,
             metadata,
+            places: OnceLock::new(),
         })
     }
 
@@ -316,7 +320,7 @@ impl Epoch {
     }
 
     pub(crate) fn place_of(&self, id: u64) -> Option<usize> {
-        self.ids().position(|member| member == id)
+        self.places.get_or_init(|| self.ids().zip(0..).collect()).get(&id).copied()
     }
 
     pub(crate) fn involves(&self, id: u64) -> bool {
@@ -341,7 +345,7 @@ impl Epoch {
         if committed > self.start || !has_givers {
             return Cow::Borrowed(self);
         }
-        let mut epoch = self.clone();
+        let mut epoch = Self { places: OnceLock::new(), ..self.clone() };
         for member in std::mem::take(&mut epoch.metadata.relieved) {
             epoch.metadata.plan.iter_mut().for_each(|plan| plan.add_idle_machine(member.capacity));
             epoch.members.push(member);

@@ -9,13 +9,14 @@ use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, StretchCounts, Trial};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::effort::Efforts;
 use crate::recovery::Paused;
 use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Machines work together only if they agree on this. It rises when one could get round a check of the other's.
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +111,12 @@ pub(crate) struct Heartbeat {
     /// Only a leader has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Schedule>,
+    /// The leader of a large run is [behind](crate::detector::OwnLoad), so its hints may be late.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_behind: bool,
+    /// It has long been so, and asks another machine to take over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_keep_up: bool,
     /// The machines that want to leave, and that a leader has no window to keep for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dismissed: Vec<u64>,
@@ -196,6 +203,8 @@ pub(crate) struct HeartbeatNews {
     pub written: u64,
     /// The ends of the saved windows that have been news.
     pub saved: Vec<Step>,
+    /// When the last write began, and how long after the one before it.
+    pub last_write: Option<(Instant, Duration)>,
 }
 
 impl Heartbeat {
@@ -230,6 +239,8 @@ impl Heartbeat {
             position: None,
             efforts: Efforts::new(),
             schedule: None,
+            is_behind: false,
+            cannot_keep_up: false,
             dismissed: Vec::new(),
             is_stalled: false,
             is_still_building: false,

@@ -71,6 +71,9 @@ pub struct Settings {
     pub follows_runaway: bool,
     /// How many records a leader lets pass between two checkpoints of the log.
     pub log_checkpoint_interval: u64,
+    /// From so many machines on, a run counts as large. Its followers then read only the [outlines](ranvier_store::Outline) of
+    /// commits, its leader gathers their [small output](ranvier_store::EnclosedOutput), and a leader that is behind steps down.
+    pub large_run_machines: usize,
 }
 
 impl Settings {
@@ -106,6 +109,8 @@ impl Settings {
             verdicts: crate::Verdicts::AtAnyCommit,
             follows_runaway: false,
             log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
+            // With fewer, a whole commit takes a few kilobytes, and gathering would only put one more write ahead of it.
+            large_run_machines: 16,
         }
     }
 

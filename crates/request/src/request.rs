@@ -173,7 +173,7 @@ impl RunRequest {
         let Some(ms) = self.duration_ms.filter(|_| !self.is_of_script && (is_own || !self.overwrite)) else {
             return Ok(());
         };
-        let Some(log) = unless_unreadable(store.summary().await)?.flatten() else { return Ok(()) };
+        let Some(log) = unless_unreadable(store.unlisted_summary().await)?.flatten() else { return Ok(()) };
         let mut steps = experiment.steps_without_inputs(&log, step_at(log.header(), ms));
         if let Some(ms) = self.model.at_ms.filter(|_| is_own) {
             steps.start = step_at(log.header(), ms);
@@ -320,7 +320,10 @@ impl RunRequest {
 
     /// The model of the very run that is to go on, with the variables that were set between its stages.
     async fn own_source(&self, out: &Store) -> Result<ModelSource, Error> {
-        let log = out.existing_summary().await?;
+        let log = match out.unlisted_summary().await? {
+            Some(log) if !self.overwrite => log,
+            _ => out.existing_summary().await?,
+        };
         let at_ms = self.model.at_ms.or(self.change_at_ms).or(self.duration_ms);
         let step = at_ms.map_or(Step::MAX, |ms| step_at(log.header(), ms));
         let change = out.model_in_force(&log, step).await?;

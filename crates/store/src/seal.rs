@@ -3,8 +3,8 @@
 use std::iter;
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 
 use crate::{BackendError, Store};
 
@@ -21,8 +21,44 @@ fn head(crc32: u32) -> String {
 }
 
 pub fn seal(body: &impl Serialize) -> Bytes {
-    let body = serde_json::to_vec(body).expect("records and heartbeats have only strings as keys");
+    frame(&to_json(body)).into()
+}
+
+/// The end of a body that need not be read to check its beginning.
+#[derive(Serialize, Deserialize)]
+pub struct Rest {
+    bytes: u64,
+    crc32: u32,
+}
+
+impl Rest {
+    /// The checksum of the whole body, if that begins with these bytes.
+    pub fn checksum_after(&self, beginning: &[u8]) -> u32 {
+        let mut whole = crc32fast::Hasher::new();
+        whole.update(beginning);
+        whole.combine(&crc32fast::Hasher::new_with_initial_len(self.crc32, self.bytes));
+        whole.finalize()
+    }
+}
+
+/// Seals the fields of two objects as one. Between them comes the field `rest`, a [`Rest`] for all that follows it.
+pub fn seal_with_rest(first: &impl Serialize, second: &impl Serialize) -> Bytes {
+    let (mut body, mut rest) = (to_json(first), to_json(second));
+    rest[0] = b',';
+    body.pop();
+    body.extend(br#","rest":"#);
+    body.extend(to_json(&Rest { bytes: rest.len() as u64, crc32: crc32fast::hash(&rest) }));
+    body.extend(rest);
     frame(&body).into()
+}
+
+/// As much of the body as the first bytes of a sealed object have.
+pub fn unchecked_body(beginning: &[u8]) -> Option<&[u8]> {
+    beginning.strip_prefix(head(checksum_of(beginning)?).as_bytes())
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("records and heartbeats have only strings as keys")
 }
 
 fn frame(body: &[u8]) -> Vec<u8> {

@@ -7,8 +7,8 @@ use ranvier_model::{Spike, Step};
 use crate::layout::{INPUTS, SPIKES, STATE, part_name};
 use crate::part::Section;
 use crate::{
-    Activity, Author, Coverage, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store,
-    StretchCounts,
+    Activity, Author, Coverage, EditSummary, EnclosedOutput, EncodedPart, Part, Piece, Result, RunId, Share,
+    Store, StretchCounts,
 };
 
 /// Large enough that a store's latency hardly counts, and small enough that several can be on their way at once.
@@ -30,8 +30,9 @@ pub struct ShareBuilder {
     part_bytes: u64,
     /// Each with the index of its population.
     spikes: Vec<(usize, Section)>,
-    samples: Vec<Section>,
-    /// The size of `spikes` and `samples` together.
+    /// The sections that go into a part as they are: samples, and whatever a reopened share had enclosed.
+    final_sections: Vec<Section>,
+    /// The size of `spikes` and `final_sections` together.
     event_bytes: u64,
     state: Vec<Section>,
     state_bytes: u64,
@@ -49,6 +50,7 @@ impl ShareBuilder {
             end: start,
             coverage: Coverage::default(),
             spikes,
+            enclosed: EnclosedOutput::default(),
             state,
             lacks_state: false,
             activity,
@@ -60,9 +62,11 @@ impl ShareBuilder {
     }
 
     /// Lets a finished `share` take more pieces.
-    pub fn reopen(run: RunId, share: Share, part_bytes: u64) -> Self {
-        let (spikes, samples, state, inputs) = Default::default();
-        Self { run, share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0, inputs }
+    pub fn reopen(run: RunId, mut share: Share, part_bytes: u64) -> Self {
+        let (spikes, state, inputs) = Default::default();
+        let EnclosedOutput(final_sections) = mem::take(&mut share.enclosed);
+        let event_bytes = final_sections.iter().map(Section::memory_bytes).sum();
+        Self { run, share, part_bytes, spikes, final_sections, event_bytes, state, state_bytes: 0, inputs }
     }
 
     /// Makes it the share of this `member` of a later epoch, which must [inherit](crate::LogSummary::inheritance) from this
@@ -100,7 +104,7 @@ impl ShareBuilder {
         let events = piece.spikes.iter().map(|(_, section)| section).chain(&piece.samples);
         self.event_bytes += events.map(Section::memory_bytes).sum::<u64>();
         self.spikes.extend(piece.spikes);
-        self.samples.extend(piece.samples);
+        self.final_sections.extend(piece.samples);
         if self.event_bytes >= self.part_bytes {
             full.extend(self.pack_events());
         }
@@ -139,10 +143,26 @@ impl ShareBuilder {
         (self.share, last)
     }
 
-    fn pack_events(&mut self) -> Option<EncodedPart> {
+    /// The same, but the share encloses its last spikes and samples if they take no more than `most_bytes`.
+    pub fn finish_enclosing(mut self, most_bytes: u64) -> (Share, Vec<EncodedPart>) {
+        let events = EnclosedOutput(self.take_events());
+        if events.bytes() <= most_bytes {
+            self.share.enclosed = events;
+        } else {
+            self.final_sections = events.0;
+        }
+        self.finish()
+    }
+
+    fn take_events(&mut self) -> Vec<Section> {
         let mut sections = compact(mem::take(&mut self.spikes));
-        sections.append(&mut self.samples);
+        sections.append(&mut self.final_sections);
         self.event_bytes = 0;
+        sections
+    }
+
+    fn pack_events(&mut self) -> Option<EncodedPart> {
+        let sections = self.take_events();
         self.pack(SPIKES, sections, |share| &mut share.spikes)
     }
 
@@ -176,6 +196,7 @@ impl Share {
     /// One share for this window and the `next`, with the state of the latter.
     pub fn followed_by(mut self, next: &Self) -> Self {
         self.spikes.extend_from_slice(&next.spikes);
+        self.enclosed.0.extend_from_slice(&next.enclosed.0);
         self.inputs.extend_from_slice(&next.inputs);
         self.coverage = self.coverage + next.coverage;
         self.activity += &next.activity;

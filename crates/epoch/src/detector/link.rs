@@ -78,8 +78,10 @@ impl HintLink {
         now - self.confirmed >= down_after
     }
 
-    /// How long the peer has been silent, if this link can tell.
+    /// How long the peer has been silent, if this link can tell. A hint shows that it lives even if it has not heard this machine,
+    /// whose own hints may be the ones that are late.
     pub fn silence(&self, now: Duration) -> Option<Duration> {
-        (self.state != HintLinkState::Unusable).then(|| now - self.confirmed.max(self.vouched))
+        (self.state != HintLinkState::Unusable)
+            .then(|| now - self.confirmed.max(self.vouched).max(self.received.unwrap_or_default()))
     }
 }

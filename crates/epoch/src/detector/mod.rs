@@ -4,10 +4,14 @@
 //! silence on the direct link is enough. But the link may be what failed. So a machine that loses a link says so at
 //! once in its heartbeat, and the other end, on reading that, goes back to the slow heartbeats and their timeout.
 //! Heartbeats that go on changing meanwhile count as signs of life too.
+//!
+//! The watcher may be what failed, too. So a silence counts only as far as the watcher has looked for such a heartbeat, and one
+//! that is [behind](OwnLoad) gives everyone more time.
 
 mod access;
 mod clock;
 mod link;
+mod own_load;
 mod peer;
 #[cfg(test)]
 mod tests;
@@ -21,6 +25,7 @@ use tokio::time::Instant;
 pub(crate) use self::access::StoreAccess;
 use self::clock::ObserverClock;
 use self::link::HintLink;
+pub(crate) use self::own_load::OwnLoad;
 use self::peer::{HeartbeatReading, Knock, WatchedMachine};
 use crate::heartbeat::Heartbeat;
 use crate::intervals::{Intervals, SHORTEST_POLL};
@@ -32,6 +37,13 @@ const MOST_STORE_DOUBLINGS: u32 = 3;
 /// If more epochs than this are lost to machines that were only late, all machines get more time. Among hundreds, it
 /// would take too long until each has had its own turn.
 const FALSE_ALARMS_BY_CHANCE: u32 = 2;
+
+/// While either end of a link is behind, it takes so many times as long until the link counts as down, or the peer as lost. Each
+/// link that goes down costs heartbeats, and those would put the leader even further behind.
+const PATIENCE_WHILE_BEHIND: u32 = 4;
+
+/// A silence on a link counts up to this fraction of the timeout past the last read of the machine's heartbeat.
+const LOOK_DIVISOR: u32 = 4;
 
 /// After this share of its timeout, a silent machine's host is asked whether the process is still there.
 const SHARE_BEFORE_KNOCK: f64 = 0.375;
@@ -70,12 +82,22 @@ pub(crate) struct FailureDetector {
     has_had_false_alarm: bool,
     /// How often that has been so since the last commit.
     false_alarms: u32,
+    pub own_load: OwnLoad,
 }
 
 impl FailureDetector {
     pub fn new(me: u64, intervals: Intervals) -> Self {
-        let (store_clock, direct_clock, peers) = Default::default();
-        Self { me, intervals, store_clock, direct_clock, peers, has_had_false_alarm: false, false_alarms: 0 }
+        let (store_clock, direct_clock, peers, own_load) = Default::default();
+        Self {
+            me,
+            intervals,
+            store_clock,
+            direct_clock,
+            peers,
+            has_had_false_alarm: false,
+            false_alarms: 0,
+            own_load,
+        }
     }
 
     /// To be called at least once a hint interval, and before anything is judged.
@@ -155,6 +177,10 @@ impl FailureDetector {
         ids
     }
 
+    pub fn watched_count(&self) -> usize {
+        self.peers.len()
+    }
+
     fn watched(&self) -> impl Iterator<Item = u64> {
         self.peers.keys().copied()
     }
@@ -163,7 +189,7 @@ impl FailureDetector {
 
     /// Says whether the hint calls for anything to be done.
     pub fn note_hint(&mut self, hint: &Hint, at: Instant) -> bool {
-        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        let (now, down_after) = (self.direct_clock.now(), self.down_after_for(hint.from));
         let state = |link: &HintLink| (link.has_received(now, down_after), link.is_up(now, down_after));
         self.update(hint.from, |peer| {
             // A hint can be replayed long after its sender has died.
@@ -182,7 +208,7 @@ impl FailureDetector {
     pub fn note_heartbeat(&mut self, id: u64, found: Option<Heartbeat>, at: Instant) {
         self.store_clock.advance(at);
         let (me, now) = (self.me, self.store_clock.now());
-        let (direct_now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        let (direct_now, down_after) = (self.direct_clock.now(), self.down_after_for(id));
         self.update(id, |peer| {
             // A write that its author gave up on can still land, after newer ones.
             let is_new =
@@ -198,6 +224,7 @@ impl FailureDetector {
                     peer.link.give_up();
                 }
             }
+            (peer.last_answered_look, peer.first_unanswered_look) = (peer.last_look, None);
             let last_began = peer.read_began.unwrap_or(at);
             match &mut peer.reading {
                 Some(reading) if !is_new => (reading.last, reading.last_began) = (now, last_began),
@@ -259,12 +286,28 @@ impl FailureDetector {
         }
     }
 
+    fn patience_with(&self, peer: &WatchedMachine) -> u32 {
+        let is_behind = self.own_load.is_behind() || peer.heartbeat().is_some_and(|it| it.is_behind);
+        if is_behind { PATIENCE_WHILE_BEHIND } else { 1 }
+    }
+
+    /// The silence after which the link to this `peer` counts as down.
+    fn down_after(&self, peer: &WatchedMachine) -> Duration {
+        self.patience_with(peer) * self.intervals.link_down()
+    }
+
+    fn down_after_for(&self, id: u64) -> Duration {
+        self.peers.get(&id).map_or(Duration::ZERO, |peer| self.down_after(peer))
+    }
+
     fn timeouts_of(&self, peer: &WatchedMachine) -> Timeouts {
         let doublings = peer.doublings.max(self.false_alarms.saturating_sub(FALSE_ALARMS_BY_CHANCE));
         let (Timeouts { direct, store }, factor) =
             (self.intervals.timeouts, |most: u32| 1 << doublings.min(most));
+        // A refusal does not depend on how soon anybody is heard.
+        let patience = if peer.knock == Knock::Refused { 1 } else { self.patience_with(peer) };
         Timeouts {
-            direct: factor(MOST_DIRECT_DOUBLINGS) * direct,
+            direct: factor(MOST_DIRECT_DOUBLINGS).max(patience) * direct,
             store: factor(MOST_STORE_DOUBLINGS) * store,
         }
     }
@@ -297,11 +340,22 @@ impl FailureDetector {
             // A store can stall for some machines only. One whose hints still come is given time for that to pass,
             // but not for ever, since it cannot save its windows.
             Some(silence) => {
-                let direct = silence.saturating_sub(peer.allowance).div_duration_f64(timeouts.direct);
+                let unseen = self.time_without_a_look(peer).saturating_sub(timeouts.direct / LOOK_DIVISOR);
+                let direct =
+                    silence.saturating_sub(peer.allowance + unseen).div_duration_f64(timeouts.direct);
                 direct.max(in_store / 2.0)
             }
             None => in_store,
         }
+    }
+
+    /// For how long a sign of life may have been in the store without this machine's knowledge. A shared file system can block the
+    /// read of a lost machine's file for a minute. So a read that hangs counts too, unless this machine may be the cause.
+    fn time_without_a_look(&self, peer: &WatchedMachine) -> Duration {
+        let now = self.direct_clock.now();
+        let hangs =
+            peer.first_unanswered_look.is_some_and(|at| now - at >= self.intervals.timeouts.direct / 2);
+        if hangs && !self.own_load.is_behind() { Duration::ZERO } else { now - peer.last_answered_look }
     }
 
     /// Whether a hint has come from it or its heartbeat has changed. If not, that heartbeat may be a leftover.
@@ -339,28 +393,35 @@ impl FailureDetector {
     }
 
     pub fn is_link_up(&self, id: u64) -> bool {
-        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
-        self.peers.get(&id).is_some_and(|peer| peer.link.is_up(now, down_after))
+        self.peers
+            .get(&id)
+            .is_some_and(|peer| peer.link.is_up(self.direct_clock.now(), self.down_after(peer)))
     }
 
     /// Whether that machine is judged by its hints, and so by the short timeout.
     pub fn relies_on_link(&self, id: u64) -> bool {
-        self.peers.get(&id).is_some_and(|peer| peer.link.silence(self.direct_clock.now()).is_some())
+        self.link_silence(id).is_some()
+    }
+
+    /// How long ago such a machine last showed life.
+    pub fn link_silence(&self, id: u64) -> Option<Duration> {
+        self.peers.get(&id)?.link.silence(self.direct_clock.now())
     }
 
     /// The machines that must be told, through the store, that this one lives.
     pub fn links_down(&self) -> Vec<u64> {
-        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
-        let is_down =
-            |peer: &WatchedMachine| peer.hint_address.is_some() && peer.link.is_down(now, down_after);
+        let now = self.direct_clock.now();
+        let is_down = |peer: &WatchedMachine| {
+            peer.hint_address.is_some() && peer.link.is_down(now, self.down_after(peer))
+        };
         self.peers.iter().filter(|(_, peer)| is_down(peer)).map(|(&id, _)| id).collect()
     }
 
     /// Whom to send hints to, where, and whether theirs are arriving.
     pub fn hint_receivers(&self) -> impl Iterator<Item = (u64, SocketAddr, bool)> {
-        let (now, within) = (self.direct_clock.now(), self.intervals.link_down());
+        let now = self.direct_clock.now();
         self.peers.iter().filter_map(move |(&id, peer)| {
-            Some((id, peer.hint_address?, peer.link.has_received(now, within)))
+            Some((id, peer.hint_address?, peer.link.has_received(now, self.down_after(peer))))
         })
     }
 
@@ -370,10 +431,14 @@ impl FailureDetector {
         let (now, Intervals { hint, heartbeat, timeouts, .. }) = (self.direct_clock.now(), self.intervals);
         let interval = |peer: &WatchedMachine| {
             let silence = peer.link.silence(now).map(|silence| silence.saturating_sub(peer.allowance));
+            let timeout = self.timeouts_of(peer).direct;
+            let first_look =
+                if peer.knock == Knock::Refused { Duration::ZERO } else { self.down_after(peer) };
             match silence {
                 // Before it is given up, see whether it is only the link that failed.
-                Some(silence) if (self.intervals.link_down()..2 * timeouts.direct).contains(&silence) => {
-                    (hint / 2).max(SHORTEST_POLL)
+                Some(silence) if (first_look..2 * timeout).contains(&silence) => {
+                    let stretched = (hint / 2).mul_f64(timeout.div_duration_f64(timeouts.direct));
+                    stretched.min(if peer.has_news { hint / 2 } else { heartbeat }).max(SHORTEST_POLL)
                 }
                 _ if peer.has_news => news,
                 Some(_) => heartbeat,
@@ -385,6 +450,9 @@ impl FailureDetector {
 
     /// A read of this machine's heartbeat has begun, and will find whatever its hints have told of so far.
     pub fn note_read(&mut self, id: u64, at: Instant) {
-        self.peers.entry(id).and_modify(|peer| (peer.has_news, peer.read_began) = (false, Some(at)));
+        if let Some(peer) = self.peers.get_mut(&id) {
+            (peer.has_news, peer.read_began, peer.last_look) = (false, Some(at), self.direct_clock.now());
+            peer.first_unanswered_look.get_or_insert(peer.last_look);
+        }
     }
 }

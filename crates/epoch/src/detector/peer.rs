@@ -30,6 +30,12 @@ pub(super) struct WatchedMachine {
     pub lived: Option<Instant>,
     /// When the latest read of its heartbeat began.
     pub read_began: Option<Instant>,
+    /// The same on the direct clock.
+    pub last_look: Duration,
+    /// The same for the latest read that has had an answer.
+    pub last_answered_look: Duration,
+    /// The same for the first read since that one, if there has been any.
+    pub first_unanswered_look: Option<Duration>,
     /// Its silence has ended an epoch, and it has not been heard since.
     pub has_ended_epoch: bool,
     /// How often its timeouts are doubled.
@@ -74,6 +80,9 @@ impl WatchedMachine {
             heard: None,
             lived: None,
             read_began: None,
+            last_look: Duration::ZERO,
+            last_answered_look: Duration::ZERO,
+            first_unanswered_look: None,
             has_ended_epoch: false,
             doublings: 0,
             allowance: Duration::ZERO,

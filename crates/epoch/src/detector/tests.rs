@@ -23,6 +23,7 @@ impl Observer {
     fn wait(&mut self, time: Duration) {
         self.now += time;
         self.detector.tick(self.now, Intervals::new(Timeouts::default(), 2));
+        self.detector.note_read(PEER, self.now);
     }
 
     fn receive(&mut self, hears_you: bool) {

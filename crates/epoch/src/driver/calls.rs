@@ -1,6 +1,6 @@
 //! Calls on the store that run side by side, so that a slow one holds up nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub(super) enum CallKind {
     Load,
     /// Writing the part that the `Saver` gave this number.
     Write(u64),
+    /// Writing the output that the members have enclosed in their shares.
+    Gather,
     /// Collecting garbage.
     Collect,
     /// Writing a checkpoint of the log.
@@ -50,7 +52,7 @@ impl CallKind {
                 (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
             Self::Trial => (intervals.timeouts.store, intervals.timeouts.store),
-            Self::Load | Self::Write(_) | Self::Collect => {
+            Self::Load | Self::Write(_) | Self::Gather | Self::Collect => {
                 (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
             }
         }
@@ -59,6 +61,8 @@ impl CallKind {
 
 pub(super) struct PendingStoreCalls<'a, T> {
     by_kind: BTreeMap<CallKind, PendingCall<'a, T>>,
+    /// The kinds that are under way. A leader has a kind for each machine, and most of those are idle.
+    running: BTreeSet<CallKind>,
     /// The soonest moment at which a kind of call that was asked about becomes due.
     wake: Option<Instant>,
     /// Until then, other machines may still be stuck in calls from an outage that is over.
@@ -106,7 +110,12 @@ impl<T> PendingCall<'_, T> {
 
 impl<'a, T> PendingStoreCalls<'a, T> {
     pub fn new() -> Self {
-        Self { by_kind: BTreeMap::new(), wake: None, unsettled_until: Instant::now() }
+        Self {
+            by_kind: BTreeMap::new(),
+            running: BTreeSet::new(),
+            wake: None,
+            unsettled_until: Instant::now(),
+        }
     }
 
     /// Whether `kind` is idle, and its last call began at least `gap` ago. If only time is lacking,
@@ -139,7 +148,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     }
 
     pub fn count_running(&self, chosen: impl Fn(CallKind) -> bool) -> usize {
-        self.by_kind.iter().filter(|&(&kind, call)| call.running.is_some() && chosen(kind)).count()
+        self.running.iter().filter(|&&kind| chosen(kind)).count()
     }
 
     pub fn start(&mut self, kind: CallKind, call: impl Future<Output = Result<T, StoreError>> + 'a) {
@@ -159,6 +168,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let (running, started) = (Some(call.boxed_local()), Instant::now());
         let call = PendingCall { running, started, last_success, allowance, bytes, timed_as: kind, failure };
         self.by_kind.insert(kind, call);
+        self.running.insert(kind);
     }
 
     /// Gives the call of this kind that is under way as much time as the write of a part would have.
@@ -169,6 +179,13 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     /// Forgets the calls of these kinds. Those under way may still take effect.
     pub fn cancel(&mut self, chosen: impl Fn(CallKind) -> bool) {
         self.by_kind.retain(|&kind, _| !chosen(kind));
+        self.running.retain(|&kind| !chosen(kind));
+    }
+
+    /// The same for one kind, without a look at the others.
+    pub fn cancel_one(&mut self, kind: CallKind) {
+        self.by_kind.remove(&kind);
+        self.running.remove(&kind);
     }
 
     /// Ends all calls, but lets those of these `kinds` finish.
@@ -181,16 +198,19 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     /// Waits for a call to end, for one to become due, or until the `latest` moment. A transient failure gives
     /// `None`, and that kind of call is due again after a pause.
     pub async fn next(&mut self, intervals: Intervals, latest: Instant) -> Result<Option<T>, StoreError> {
-        let deadlines = self.by_kind.values().filter_map(|call| call.deadline(intervals));
+        let deadlines = self.running.iter().filter_map(|kind| self.by_kind[kind].deadline(intervals));
         let wake = deadlines.chain(self.wake.take()).fold(latest, Ord::min);
         let ended = poll_fn(|context| {
-            let ended = self.by_kind.iter_mut().find_map(|(&kind, call)| {
-                let Poll::Ready(result) = call.running.as_mut()?.poll_unpin(context) else { return None };
+            let ended = self.running.iter().find_map(|&kind| {
+                let call = self.by_kind.get_mut(&kind)?.running.as_mut()?;
+                let Poll::Ready(result) = call.poll_unpin(context) else { return None };
                 Some((kind, result))
             });
             ended.map_or(Poll::Pending, Poll::Ready)
         });
-        match tokio::time::timeout_at(wake, ended).await {
+        let ended = tokio::time::timeout_at(wake, ended).await;
+        ended.iter().for_each(|(kind, _)| _ = self.running.remove(kind));
+        match ended {
             Ok((kind, Ok(done))) => {
                 self.succeeded(kind, intervals);
                 return Ok(Some(done));
@@ -204,12 +224,14 @@ impl<'a, T> PendingStoreCalls<'a, T> {
                 return Err(error);
             }
             Err(_) => {
-                for call in self.by_kind.values_mut() {
+                self.running.retain(|kind| {
+                    let call = self.by_kind.get_mut(kind).expect("it is under way");
                     if let Some(deadline) = call.deadline(intervals).filter(|&at| at <= Instant::now()) {
                         call.allowance = 2 * (deadline - call.started);
                         call.failed(&too_slow(), intervals);
                     }
-                }
+                    call.running.is_some()
+                });
             }
         }
         Ok(None)

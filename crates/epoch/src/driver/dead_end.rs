@@ -31,7 +31,8 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             let last_word = self.protocol.leadership.last_word(&self.protocol.known, dead_end);
             let append = async {
                 let mut log = self.requests.log.lock().await;
-                let record = last_word.after(&log.summary, self.host.unix_ms())?;
+                store.catch_up(&mut log).await?;
+                let (record, _) = last_word.after(&log.summary, self.host.unix_ms())?;
                 _ = store.append(&mut *log, record).await?;
                 store.refresh(&mut *log).await
             };

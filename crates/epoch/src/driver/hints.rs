@@ -53,7 +53,7 @@ impl<'a, S: HintSocket> Hints<'a, S> {
             self.sent.clear();
         }
         let (from, heartbeat) = (known.id(), known.news.written);
-        let log_records = if known.leads() { known.log.summary.records() } else { 0 };
+        let log_records = if known.leads() { known.log.records } else { 0 };
         for (to, address, hears_you) in known.detector.hint_receivers() {
             let hint = Hint { from, to, number: 0, log_records, heartbeat, hears_you };
             if self.sent.insert(to, hint) != Some(hint) {
@@ -76,7 +76,7 @@ impl<'a, S: HintSocket> Hints<'a, S> {
             }
             let Some(hint) = hint.filter(|hint| hint.to == known.id()) else { continue };
             // This counts from any sender, since that is how a new leader makes itself known.
-            if hint.log_records > known.log.summary.records() {
+            if hint.log_records > known.log.records {
                 (self.announced_records, has_news) = (hint.log_records, true);
             }
             if known.leads() {

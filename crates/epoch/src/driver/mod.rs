@@ -8,22 +8,23 @@ mod opening;
 mod requests;
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt};
-use ranvier_store::{LogSummary, Store, StoreError};
+use ranvier_store::{FollowedLog, LogSummary, Store, StoreError};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::{Hints, follow_secret};
 use self::opening::{Opened, Opening};
-use self::requests::{LogTail, Requests, Response};
+use self::requests::{Requests, Response};
 use crate::heartbeat::Heartbeat;
 use crate::keys::Keys;
-use crate::planning::Planning;
+use crate::planning::{Answer, Planning};
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
     Cost, CostSoFar, DeadEnd, Ending, Error, Event, Experiment, HintKey, HintSocket, Host, Interrupt,
@@ -77,10 +78,11 @@ pub async fn take_part(
     if !opened.as_ref().is_ok_and(|(opened, _)| opened.log.committed() < settings.until) {
         opening.withdraw().await;
     }
-    let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
+    let (Opened { log, rate_limit, secret, is_tested, wave, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
     let keys = Keys::new(&host.seed_of_keys);
     let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat, keys);
+    known.opening_wave = wave;
     known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
     known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);
     if log.committed() >= settings.until {
@@ -88,11 +90,18 @@ pub async fn take_part(
     }
     let run = log.run();
     on_event(Event::Opened(run));
-    let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
+    let log = Mutex::new(FollowedLog::new(log));
     let hint_key = Cell::new(HintKey::new(&secret));
     let mut driver = Driver {
         protocol: Protocol::new(known, rate_limit),
-        requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
+        requests: Requests {
+            store,
+            run,
+            log: &log,
+            is_tested,
+            calls: PendingStoreCalls::new(),
+            due_reads: VecDeque::new(),
+        },
         hints: Hints::new(&host.hint_socket, &hint_key, &host.process),
         planning: Planning::new(&experiment.network, settings),
         host,
@@ -111,8 +120,8 @@ pub async fn take_part(
         _ = interrupts.next() => {}
         () = driver.tell_of_dead_end() => {}
     }
-    let cost = driver.protocol.known.log.meter.cost;
-    host.cost_so_far.set(Some(CostSoFar { run, through: driver.protocol.known.log.committed, cost }));
+    let (cost, committed) = (driver.protocol.known.log.meter.cost, driver.protocol.known.log.committed);
+    host.cost_so_far.set(Some(CostSoFar { run, through: committed, cost }));
     let latest = driver.protocol.stop_deadline.map(|deadline| deadline.max(Instant::now()) + HASTY_FAREWELL);
     let at_most = |time| latest.into_iter().fold(Instant::now() + time, Ord::min);
     let time = if matches!(ending, Ok(Ending::Aborted)) { HASTY_FAREWELL } else { FAREWELL };
@@ -126,7 +135,17 @@ pub async fn take_part(
     {
         return Err(gone.into());
     }
-    let (ending, mut log) = (ending?, log.into_inner().summary);
+    let (ending, mut followed) = (ending?, log.into_inner());
+    _ = timeout_at(at_most(time), store.catch_up(&mut followed)).await;
+    // An outcome with an earlier commit would contradict the progress that has been told.
+    if followed.summary.committed() < committed && ending != Ending::Finished {
+        let committed_ms = experiment.network.time_ms(committed);
+        on_event(Event::Warning(format!(
+            "{committed_ms} ms are committed, but the store is too slow to tell their results"
+        )));
+        return Err(Error::Interrupted(ending));
+    }
+    let mut log = followed.summary;
     if ending == Ending::Stopped {
         // A machine may see that its leader has left before it has seen the leader's last commit.
         _ = timeout_at(at_most(Duration::from_secs(1)), store.refresh(&mut log)).await;
@@ -146,6 +165,18 @@ struct Driver<'a, R, S> {
     dead_end: Option<DeadEnd>,
 }
 
+/// What has ended a wait of the event loop.
+#[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
+enum Arrival {
+    Interrupt(Interrupt),
+    /// With a warning, if there is one.
+    Answer(Answer, Option<Event>),
+    Response(Response),
+    RankEvent(RankEvent),
+    /// A hint with news, a call that has failed for the moment, or the clock.
+    Other,
+}
+
 impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     async fn serve(
         &mut self,
@@ -157,49 +188,93 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         if let Some(event) = self.ranks.next_event(true).now_or_never() {
             self.handle_rank_event(event)?;
         }
+        let (mut last_round_ended, mut due) = (Instant::now(), Instant::now());
         loop {
-            if let Some(dead_end) = self.protocol.settled_dead_end() {
-                return Err(Error::DeadEnd(self.dead_end.insert(dead_end).clone()));
+            if let Some(ending) = self.decide()? {
+                return Ok(ending);
             }
-            self.carry_out_actions();
-            let Self { protocol, requests, hints, host, .. } = self;
-            let intervals = protocol.known.intervals();
-            hints.receive(&mut protocol.known);
-            hints.send(&protocol.known);
-            if protocol.known.log.committed >= protocol.known.settings.until {
-                return Ok(Ending::Finished);
-            }
-            requests.transfer(protocol);
-            protocol.membership.publish_progress(&mut protocol.known);
-            requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
-            requests.try_store(protocol);
-            if protocol.update(requests.calls.trouble(intervals)) {
-                return Ok(Ending::Stopped);
-            }
-            requests.write_heartbeat(&mut protocol.known, host.unix_ms());
-            requests.read_heartbeats(protocol);
-            requests.maintain(protocol);
-            self.carry_out_actions();
-            tokio::select! {
-                biased;
-                Some(interrupt) = interrupts.next() => match interrupt {
-                    Interrupt::Stop | Interrupt::ControllerLost => self.protocol.handle_stop_request(interrupt),
-                    Interrupt::Abort => return Ok(Ending::Aborted),
-                    Interrupt::Finish => return Ok(Ending::Finished),
-                },
-                (answer, warning) = self.planning.next() => {
-                    warning.into_iter().for_each(&mut self.on_event);
-                    self.protocol.leadership.handle_answer(&self.protocol.known, answer)
+            let (known, now) = (&mut self.protocol.known, Instant::now());
+            let (intervals, rested) = (known.intervals(), now + known.rest_between_rounds());
+            known.detector.own_load.note_round(due - last_round_ended, now - due, intervals);
+            last_round_ended = now;
+
+            let mut arrival = self.next_arrival(&mut interrupts, self.hints.next_round).await?;
+            due = Instant::now().min(self.hints.next_round).max(rested);
+            loop {
+                if let Some(ending) = self.handle(arrival)? {
+                    return Ok(ending);
                 }
-                response = self.requests.calls.next(intervals, self.hints.next_round) => {
-                    response?.map_or(Ok(()), |response| self.handle_response(response))?
+                if Instant::now() >= rested {
+                    break;
                 }
-                event = self.ranks.next_event(self.protocol.membership.saver.has_room()) => {
-                    self.handle_rank_event(event)?
-                }
-                () = self.hints.news(&mut self.protocol.known) => {}
+                self.carry_out_actions();
+                self.requests.begin_due_reads(&mut self.protocol.known);
+                arrival = self.next_arrival(&mut interrupts, rested).await?;
             }
         }
+    }
+
+    /// One round of decisions: asks the protocol what to do now, and begins that. Gives the ending if this machine is done.
+    fn decide(&mut self) -> Result<Option<Ending>, Error> {
+        if let Some(dead_end) = self.protocol.settled_dead_end() {
+            return Err(Error::DeadEnd(self.dead_end.insert(dead_end).clone()));
+        }
+        self.carry_out_actions();
+        let Self { protocol, requests, hints, host, .. } = self;
+        let intervals = protocol.known.intervals();
+        hints.receive(&mut protocol.known);
+        hints.send(&protocol.known);
+        if protocol.known.log.committed >= protocol.known.settings.until {
+            return Ok(Some(Ending::Finished));
+        }
+        requests.transfer(protocol);
+        protocol.membership.publish_progress(&mut protocol.known);
+        requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
+        requests.try_store(protocol);
+        if protocol.update(requests.calls.trouble(intervals)) {
+            return Ok(Some(Ending::Stopped));
+        }
+        requests.write_heartbeat(&mut protocol.known, host.unix_ms());
+        requests.read_heartbeats(protocol);
+        requests.maintain(protocol);
+        self.carry_out_actions();
+        Ok(None)
+    }
+
+    /// Waits for something to happen, or until the `latest` moment.
+    async fn next_arrival(
+        &mut self,
+        interrupts: &mut (impl Stream<Item = Interrupt> + Unpin),
+        latest: Instant,
+    ) -> Result<Arrival, StoreError> {
+        let intervals = self.protocol.known.intervals();
+        Ok(tokio::select! {
+            biased;
+            Some(interrupt) = interrupts.next() => Arrival::Interrupt(interrupt),
+            (answer, warning) = self.planning.next() => Arrival::Answer(answer, warning),
+            response = self.requests.calls.next(intervals, latest) => response?.map_or(Arrival::Other, Arrival::Response),
+            event = self.ranks.next_event(self.protocol.membership.saver.has_room()) => Arrival::RankEvent(event),
+            () = self.hints.news(&mut self.protocol.known) => Arrival::Other,
+        })
+    }
+
+    /// Tells the protocol what has happened. Gives the ending if this machine is to leave at once.
+    fn handle(&mut self, arrival: Arrival) -> Result<Option<Ending>, Error> {
+        match arrival {
+            Arrival::Interrupt(Interrupt::Abort) => return Ok(Some(Ending::Aborted)),
+            Arrival::Interrupt(Interrupt::Finish) => return Ok(Some(Ending::Finished)),
+            Arrival::Interrupt(stop @ (Interrupt::Stop | Interrupt::ControllerLost)) => {
+                self.protocol.handle_stop_request(stop)
+            }
+            Arrival::Answer(answer, warning) => {
+                warning.into_iter().for_each(&mut self.on_event);
+                self.protocol.leadership.handle_answer(&self.protocol.known, answer)
+            }
+            Arrival::Response(response) => self.handle_response(response)?,
+            Arrival::RankEvent(event) => self.handle_rank_event(event)?,
+            Arrival::Other => {}
+        }
+        Ok(None)
     }
 
     fn handle_rank_event(&mut self, event: RankEvent) -> Result<(), Error> {
@@ -207,7 +282,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     fn handle_response(&mut self, response: Response) -> Result<(), Error> {
-        let (Protocol { known, membership, maintenance, .. }, calls) =
+        let (Protocol { known, membership, leadership, maintenance, .. }, calls) =
             (&mut self.protocol, &mut self.requests.calls);
         match response {
             Response::Logged => {
@@ -215,7 +290,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 if maintenance.reserve_bytes.is_none() {
                     maintenance.reserve_bytes = self.requests.store.reserve_bytes(&log.summary);
                 }
-                self.protocol.handle_records(std::mem::take(&mut log.unseen), &log.summary)?;
+                self.protocol.handle_records(&mut log)?;
             }
             Response::HeartbeatWritten => known.handle_heartbeat_written(calls.is_settled()),
             Response::Listed(ids) => known.handle_listing(ids),
@@ -226,10 +301,11 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             Response::Loaded(batch, reader) => membership.handle_loaded(known, batch, *reader),
             Response::Written(number) => {
                 let write = calls.recent_span(CallKind::Write(number)).expect("it has just succeeded");
-                calls.cancel(|kind| kind == CallKind::Write(number));
+                calls.cancel_one(CallKind::Write(number));
                 membership.saver.written(number, write);
                 known.heartbeat.parts_written += 1;
             }
+            Response::Gathered(window) => leadership.gathered = Some(window),
             Response::Tried(time, seeks_room) => known.handle_passed_trial(time, seeks_room),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;
@@ -259,9 +335,12 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 Action::CancelTransfers => {
                     calls.cancel(|kind| matches!(kind, CallKind::Load | CallKind::Write(_)))
                 }
-                Action::CancelLoad => calls.cancel(|kind| kind == CallKind::Load),
-                Action::CancelListing => calls.cancel(|kind| kind == CallKind::ListHeartbeats),
-                Action::CancelRead(id) => calls.cancel(|kind| kind == CallKind::ReadHeartbeat(id)),
+                Action::CancelLoad => calls.cancel_one(CallKind::Load),
+                Action::CancelListing => calls.cancel_one(CallKind::ListHeartbeats),
+                Action::CancelRead(id) => {
+                    calls.cancel_one(CallKind::ReadHeartbeat(id));
+                    self.requests.due_reads.clear();
+                }
             }
         }
     }

@@ -25,6 +25,8 @@ const QUIET_OPENING: Duration = Duration::from_millis(250);
 
 /// About so many machines of a launch open the store at once, then twice as many, and so on.
 const FIRST_WAVE_MACHINES: u64 = 16;
+/// Testing the store lists the whole log. So if that has more records than this, the first wave of a large run has about one machine.
+const LONG_LOG_RECORDS: u64 = 1024;
 const BETWEEN_WAVES: Duration = Duration::from_millis(200);
 
 /// What one launch brings to a store.
@@ -40,6 +42,8 @@ pub(super) struct Opening<'a, S> {
     new_run: Cell<u64>,
     /// A launch begins or restores a run once at most, so two that ask for different ones cannot take turns for ever.
     may_replace: Cell<bool>,
+    /// The wave in which it opens the store, counted from 0. Only the first wave tests the store before it takes part.
+    wave: Cell<u32>,
     /// Whether it has tested the store.
     is_tested: Cell<bool>,
     /// What it has to say of a run that it has begun.
@@ -56,6 +60,8 @@ pub(super) struct Opened {
     pub secret: [u8; 32],
     /// Whether this machine has tested the store. It must before it writes to the log.
     pub is_tested: bool,
+    /// The wave in which it has opened the store.
+    pub wave: u32,
     pub warnings: Vec<String>,
     /// What the ranks have to know of the run's earlier models.
     pub past: RunPast,
@@ -77,6 +83,7 @@ impl<'a, S> Opening<'a, S> {
             host,
             new_run: host.process.id.into(),
             may_replace: (experiment.overwrite && !store.expects_a_run()).into(),
+            wave: wave(host, settings, FIRST_WAVE_MACHINES).into(),
             is_tested: settings.is_store_tested.into(),
             warnings: RefCell::default(),
             announced_in: None.into(),
@@ -99,14 +106,14 @@ impl<'a, S> Opening<'a, S> {
         heartbeat: &mut Heartbeat,
         on_event: &mut dyn FnMut(Event),
     ) -> Result<Opened, Error> {
-        tokio::time::sleep(self.wave() * BETWEEN_WAVES).await;
+        tokio::time::sleep(self.wave.get() * BETWEEN_WAVES).await;
         let ended = Notify::new();
         let opening = self.keep_trying(on_event).inspect(|_| ended.notify_one());
         // Without a heartbeat, `status` would take a run whose machines are all starting for one that is stopped.
         let interval = Intervals::new(self.settings.timeouts, self.settings.machines).heartbeat;
         let announcing = async {
             // The heartbeats of the first wave are enough for that, unless opening takes really long.
-            let mut pause = if self.wave() == 0 { QUIET_OPENING } else { interval };
+            let mut pause = if self.wave.get() == 0 { QUIET_OPENING } else { interval };
             while timeout(pause, ended.notified()).await.is_err() {
                 _ = timeout(interval, self.announce(heartbeat)).await;
                 pause = interval;
@@ -122,13 +129,17 @@ impl<'a, S> Opening<'a, S> {
         }
     }
 
-    /// The wave in which this machine opens the store, counted from 0 and drawn by its random id.
-    ///
-    /// Testing the store, creating the run and claiming the lead take ten writes. If hundreds of machines did all that
-    /// at once, the store would need seconds. Those of later waves find it done.
-    fn wave(&self) -> u32 {
-        let place = self.host.process.id % self.settings.machines.max(1) as u64;
-        (1 + place / FIRST_WAVE_MACHINES).ilog2()
+    /// Reads the log into `current`, and lists it if this machine is in the first wave.
+    async fn read_log(&self, store: &Store, current: &mut Option<LogSummary>) -> Result<(), StoreError> {
+        let is_large = self.settings.machines >= self.settings.large_run_machines;
+        let needs_listing = |log: &LogSummary| {
+            if is_large && log.records() > LONG_LOG_RECORDS {
+                self.wave.set(wave(self.host, self.settings, 1));
+            }
+            // A machine that finds nothing left to do will not test the store later.
+            self.wave.get() == 0 || log.committed() >= self.settings.until
+        };
+        store.read_summary_listing_if(current, needs_listing).await
     }
 
     /// Posts the heartbeat, if the store holds a run of this experiment.
@@ -239,7 +250,7 @@ impl<'a, S> Opening<'a, S> {
         on_event: &mut dyn FnMut(Event),
     ) -> Result<Option<Opened>, Error> {
         let store = &self.store;
-        unreadable.map_or_else(|| store.clone(), |run| store.replacing(run)).read_summary(current).await?;
+        self.read_log(&unreadable.map_or_else(|| store.clone(), |run| store.replacing(run)), current).await?;
         if current.is_none() && store.expects_a_run() {
             return Err(StoreError::RunGone(store.to_string()).into());
         }
@@ -290,11 +301,14 @@ impl<'a, S> Opening<'a, S> {
                 return Err(error.into());
             }
             let (rate_limit, secret, past) = (None, host.secret, RunPast::default());
-            return Ok(Opened { log, rate_limit, secret, is_tested: false, warnings, past });
+            return Ok(Opened { log, rate_limit, secret, is_tested: false, wave: 0, warnings, past });
         }
         let checks = async {
-            store.check_log_is_complete(&log).await?;
-            let test = async { if self.wave() == 0 { self.test_store(&log).await } else { Ok(()) } };
+            let is_first = self.wave.get() == 0;
+            if is_first {
+                store.check_log_is_complete(&log).await?;
+            }
+            let test = async { if is_first { self.test_store(&log).await } else { Ok(()) } };
             try_join(test, store.secret(log.run(), host.secret)).await
         };
         let (((), secret), rate_limit) =
@@ -312,8 +326,16 @@ impl<'a, S> Opening<'a, S> {
                 network.time_ms(log.committed())
             ));
         }
-        let past = store.run_past(&log, log.model_since()).await?;
-        Ok(Opened { log, rate_limit, secret, is_tested: self.is_tested.get(), warnings, past })
+        let (past, wave) = (store.run_past(&log, log.model_since()).await?, self.wave.get());
+        Ok(Opened {
+            log,
+            rate_limit,
+            secret,
+            is_tested: self.is_tested.get() && wave == 0,
+            wave,
+            warnings,
+            past,
+        })
     }
 
     async fn test_store(&self, log: &LogSummary) -> Result<(), StoreError> {
@@ -328,6 +350,9 @@ impl<'a, S> Opening<'a, S> {
     /// Offers our model to `log` for the steps after the committed one. Another launch may be quicker.
     async fn offer_change(&self, log: &mut LogSummary) -> Result<(), Error> {
         let (store, network) = (&self.store, &self.experiment.network);
+        if self.wave.get() > 0 {
+            store.read_listed_records(&mut log.clone()).await?;
+        }
         store.check_log_is_complete(log).await?;
         self.test_store(log).await?;
         self.patient_store.keep_lists(log.run(), network).await?;
@@ -379,4 +404,13 @@ impl<'a, S> Opening<'a, S> {
         let forking = forking.get_or_insert_with(|| Forking::new(state.copy(header.id)));
         Ok(forking.finish(store, RunHeader { parent: state.origin, ..header }, patience).await?.run())
     }
+}
+
+/// The wave in which a machine opens the store, if about `first_machines` go first. It is drawn by the machine's random id.
+///
+/// Testing the store, creating the run and claiming the lead take ten writes and some listings. If hundreds of machines did all
+/// that at once, the store would need seconds. Those of later waves find it done.
+fn wave<S>(host: &Host<S>, settings: &Settings, first_machines: u64) -> u32 {
+    let place = host.process.id % settings.machines.max(1) as u64;
+    (1 + place / first_machines).ilog2()
 }

@@ -1,12 +1,13 @@
 //! Starting the calls on the store that the protocol wants, each when it is due.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join3, try_join_all};
+use ranvier_model::Step;
 use ranvier_store::{
-    BackendError, LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store,
-    StoreError, Transfer,
+    BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError, Transfer,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -14,7 +15,7 @@ use tokio::time::Instant;
 use super::calls::{CallKind, PendingStoreCalls, test_store};
 use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
-use crate::protocol::{FailingTransfers, Knowledge, Maintenance, Protocol};
+use crate::protocol::{FailingTransfers, Knowledge, Maintenance, NextRecord, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
@@ -25,10 +26,12 @@ pub(super) struct Requests<'a> {
     pub store: &'a Store,
     pub run: RunId,
     /// Locked only by the call of [`CallKind::Log`].
-    pub log: &'a Mutex<LogTail>,
+    pub log: &'a Mutex<FollowedLog>,
     /// Whether this machine tested the store when it opened it. If not, it does before it claims the lead.
     pub is_tested: bool,
     pub calls: PendingStoreCalls<'a, Response>,
+    /// The machines whose heartbeats were due at the last round of decisions and have had to wait, the most overdue first.
+    pub due_reads: VecDeque<u64>,
 }
 
 /// The result of a call on the store.
@@ -43,6 +46,8 @@ pub(super) enum Response {
     Loaded(Vec<SavedState>, Box<StateReader>),
     /// The part with this number is durable.
     Written(u64),
+    /// So is the enclosed output of the window with this epoch and end.
+    Gathered((u64, Step)),
     /// The store has passed a trial, in this time, and whether that sought room.
     Tried(Duration, bool),
     /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
@@ -53,33 +58,13 @@ pub(super) enum Response {
     Reserved,
 }
 
-/// The log as the calls read and write it.
-pub(super) struct LogTail {
-    pub summary: LogSummary,
-    /// The records that the protocol has yet to be given.
-    pub unseen: Vec<Record>,
-}
-
-impl LogFold for LogTail {
-    fn summary(&self) -> &LogSummary {
-        &self.summary
-    }
-
-    fn summary_mut(&mut self) -> &mut LogSummary {
-        &mut self.summary
-    }
-
-    fn apply(&mut self, record: Record) -> Result<(), LogViolation> {
-        self.summary.apply(record.clone())?;
-        self.unseen.push(record);
-        Ok(())
-    }
-}
-
 impl<'a> Requests<'a> {
     /// Loads the state that the ranks are ready for, and writes the parts that they have filled.
     pub fn transfer(&mut self, Protocol { known, membership, .. }: &mut Protocol) {
         let (store, calls) = (self.store, &mut self.calls);
+        if !known.leads() {
+            calls.cancel_one(CallKind::Gather);
+        }
         if let Some(reader) =
             membership.state_to_load().filter(|_| calls.is_due(CallKind::Load, Duration::ZERO))
         {
@@ -115,42 +100,85 @@ impl<'a> Requests<'a> {
         if !self.calls.is_due(CallKind::Log, Duration::ZERO) {
             return Ok(());
         }
-        let next = leadership.next_record(known, membership.is_member())?;
-        let (store, log, seen) = (self.store, self.log, known.log.summary.records());
-        if next.is_some()
-            || *announced_records > seen
-            || self.calls.is_due(CallKind::Log, known.log_interval())
+        // Nothing else is decided while a commit waits for the parts that the leader has gathered.
+        let next = match self.calls.is_due(CallKind::Gather, Duration::ZERO) {
+            true => leadership.next_record(known, membership.is_member())?,
+            false => None,
+        };
+        let next = match next {
+            Some(NextRecord::Commit(commit)) if !commit.unwritten.is_empty() => {
+                self.write_gathered_parts(commit.unwritten, commit.window);
+                None
+            }
+            next => next,
+        };
+        let (store, log, seen) = (self.store, self.log, known.log.records);
+        if next.is_none()
+            && *announced_records <= seen
+            && !self.calls.is_due(CallKind::Log, known.log_interval())
         {
-            // Each hint causes one read at most, so a false one is soon forgotten.
-            *announced_records = 0;
-            let needs_test = next.is_some() && !known.leads() && !self.is_tested;
-            let is_repeated =
-                next.is_some() && self.calls.have_failed(Duration::ZERO, |kind| kind == CallKind::Log);
-            self.calls.start(CallKind::Log, async move {
-                let mut log = log.lock().await;
-                // A leader that cannot write does not lose a race for the next record, and so has to look who did win.
-                if is_repeated && store.refresh(&mut *log).await? {
-                    return Ok(Response::Logged);
-                }
-                let append = async {
-                    if needs_test {
-                        test_store(store, &log.summary).await?;
-                    }
-                    // A read that failed halfway may have brought records that the decision did not know of.
-                    let Some(next) = next.filter(|_| log.summary.records() == seen) else {
-                        return store.refresh(&mut *log).await.map(drop);
-                    };
-                    let record = next.after(&log.summary, unix_ms)?;
-                    store.append(&mut *log, record).await.map(drop)
-                };
-                let outcome = append.await;
-                if outcome.as_ref().is_err_and(StoreError::is_full) {
-                    _ = store.make_room(&log.summary).await;
-                }
-                outcome.map(|()| Response::Logged)
-            });
+            return Ok(());
         }
+        // Each hint causes one read at most, so a false one is soon forgotten.
+        *announced_records = 0;
+        if next.is_none() && known.is_large_run() && !known.leads() {
+            self.skim_log(known);
+            return Ok(());
+        }
+        let needs_test = next.is_some() && !known.leads() && !self.is_tested;
+        let is_repeated =
+            next.is_some() && self.calls.have_failed(Duration::ZERO, |kind| kind == CallKind::Log);
+        self.calls.start(CallKind::Log, async move {
+            let mut log = log.lock().await;
+            store.catch_up(&mut log).await?;
+            // A leader that cannot write does not lose a race for the next record, and so has to look who did win.
+            // The same goes for a test, which is dear and needless if another machine has claimed the lead.
+            if (is_repeated || needs_test) && store.refresh(&mut *log).await? {
+                return Ok(Response::Logged);
+            }
+            let append = async {
+                if needs_test {
+                    store.read_listed_records(&mut *log).await?;
+                    store.check_log_is_complete(&log.summary).await?;
+                    test_store(store, &log.summary).await?;
+                }
+                // A read that failed halfway may have brought records that the decision did not know of.
+                let Some(next) = next.filter(|_| log.records() == seen) else {
+                    return store.refresh(&mut *log).await.map(drop);
+                };
+                let (record, outline) = next.after(&log.summary, unix_ms)?;
+                store.append_with_outline(&mut *log, record, outline.as_ref()).await.map(drop)
+            };
+            let outcome = append.await;
+            if outcome.as_ref().is_err_and(StoreError::is_full) {
+                _ = store.make_room(&log.summary).await;
+            }
+            outcome.map(|()| Response::Logged)
+        });
         Ok(())
+    }
+
+    /// Reads the log as a follower in a large run does. The commit that ends its launch is read whole, for the outcome.
+    fn skim_log(&mut self, known: &Knowledge) {
+        let (store, log, needs_whole_commits) = (self.store, self.log, known.needs_whole_commits());
+        let (until, needs_counts) = (known.settings.until, known.settings.max_rate_hz.is_some());
+        self.calls.start(CallKind::Log, async move {
+            let mut log = log.lock().await;
+            store.skim(&mut log, needs_counts).await?;
+            if needs_whole_commits || log.committed() >= until {
+                store.catch_up(&mut log).await?;
+            }
+            Ok(Response::Logged)
+        });
+    }
+
+    /// `window` is the epoch and the end of the commit that waits for these `parts`.
+    fn write_gathered_parts(&mut self, parts: Vec<EncodedPart>, window: (u64, Step)) {
+        let (store, bytes) = (self.store, parts.iter().map(EncodedPart::bytes).sum());
+        self.calls.start_transfer(CallKind::Gather, bytes, async move {
+            try_join_all(parts.iter().map(|part| store.write(part))).await?;
+            Ok(Response::Gathered(window))
+        });
     }
 
     pub fn write_heartbeat(&mut self, known: &mut Knowledge, own_unix_ms: u64) {
@@ -175,15 +203,23 @@ impl<'a> Requests<'a> {
                 list_machines(store, run).await.map(Response::Listed)
             });
         }
-        let running = calls.count_running(|kind| matches!(kind, CallKind::ReadHeartbeat(_)));
         let mut reads = protocol.read_intervals();
         reads.retain(|&(id, interval)| calls.is_due(CallKind::ReadHeartbeat(id), interval));
         // The most overdue go first.
-        reads.sort_by_key(|&(id, interval)| {
+        reads.sort_by_cached_key(|&(id, interval)| {
             calls.last_start(CallKind::ReadHeartbeat(id)).map(|at| at + interval)
         });
-        for (id, _) in reads.into_iter().take(MOST_READS_AT_ONCE.saturating_sub(running)) {
-            protocol.known.detector.note_read(id, Instant::now());
+        self.due_reads = reads.into_iter().map(|(id, _)| id).collect();
+        self.begin_due_reads(&mut protocol.known);
+    }
+
+    /// Begins as many of those reads as may be under way.
+    pub fn begin_due_reads(&mut self, known: &mut Knowledge) {
+        let (store, run, calls) = (self.store, self.run, &mut self.calls);
+        let running = calls.count_running(|kind| matches!(kind, CallKind::ReadHeartbeat(_)));
+        let count = MOST_READS_AT_ONCE.saturating_sub(running).min(self.due_reads.len());
+        for id in self.due_reads.drain(..count) {
+            known.detector.note_read(id, Instant::now());
             calls.start(CallKind::ReadHeartbeat(id), async move {
                 Ok(Response::HeartbeatRead(id, store.heartbeat(run, &name_of(id)).await?.map(Box::new)))
             });
@@ -192,10 +228,11 @@ impl<'a> Requests<'a> {
 
     /// Finds out whether trouble with the store, here or on another machine, is the store's fault.
     pub fn try_store(&mut self, Protocol { known, membership, .. }: &mut Protocol) {
-        use CallKind::{ListHeartbeats, Load, Log, ReadHeartbeat, Trial, Write, WriteHeartbeat};
+        use CallKind::{Gather, ListHeartbeats, Load, Log, ReadHeartbeat, Trial, Write, WriteHeartbeat};
         let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
         let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
-        let fails_log = calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats));
+        let fails_log =
+            calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | Gather | ListHeartbeats));
         known.note_access(fails_trial, fails_log);
         known.heartbeat.finds_no_room = calls.finds_no_room_for_parts();
         let batch_bytes = known.settings.batch_bytes();

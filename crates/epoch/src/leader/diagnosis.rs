@@ -8,6 +8,7 @@ use ranvier_plan::Rank;
 use tokio::time::Instant;
 
 use super::closing::has_left_idle;
+use super::losses::Losses;
 use super::quarantine::Quarantine;
 use super::view::LeaderView;
 use crate::detector::Liveness;
@@ -23,6 +24,8 @@ pub(super) enum Diagnosis {
     Sound,
     Doubtful(String),
     Over(String),
+    /// It is over because of these machines.
+    Lost(String, Losses),
 }
 
 /// What is remembered between looks at one epoch.
@@ -74,18 +77,16 @@ impl FailureDiagnosis {
             let id = member.process.id;
             if let Some(what) = loss(view, member, broken.contains(&id)) {
                 quarantine.note_failure(id, view.since_launch(), view.committed);
-                losses.push(format!("{} {what}", member.process));
+                losses.push((id, format!("{} {what}", member.process)));
             } else if unable_to_save.contains(&id) {
                 quarantine.note_unsaved(id, view.since_launch(), view.committed);
-                losses.push(format!("{} cannot save its windows", member.process));
+                losses.push((id, format!("{} cannot save its windows", member.process)));
             }
         }
-        match losses.as_slice() {
-            [] => {}
-            [only] => return Diagnosis::Over(only.clone()),
-            [first, rest @ ..] => {
-                return Diagnosis::Over(format!("{first}, and {} more were lost", rest.len()));
-            }
+        if let [(first, reason), rest @ ..] = losses.as_slice() {
+            let (named, unnamed) = ([*first].into(), rest.iter().map(|&(id, _)| id).collect());
+            let losses = Losses { named, unnamed, found: Some(view.now) };
+            return Diagnosis::Lost(reason.clone(), losses);
         }
 
         if heartbeats(view, epoch).any(|heartbeat| heartbeat.must_load_again) {
@@ -143,7 +144,8 @@ impl FailureDiagnosis {
         let unanswered = unanswered.map(|member| member.process.id).collect();
         let culprits =
             quarantine.note_cuts(&workers, cuts, &unanswered, is_near, view.since_launch(), view.committed);
-        Diagnosis::Over(format!("links to {} broke", named(&|id| culprits.contains(&id))))
+        let reason = format!("links to {} broke", named(&|id| culprits.contains(&id)));
+        Diagnosis::Lost(reason, Losses { named: culprits.into_iter().collect(), ..Losses::default() })
     }
 
     /// The few whose parts have not reached the store long after everyone else's, as over a very poor link, if the
@@ -243,12 +245,13 @@ fn stall(view: &LeaderView, epoch: &Epoch) -> Option<String> {
     if heartbeats(view, epoch).filter(|it| it.step.is_some()).count() < epoch.workers().count() {
         return None;
     }
-    let stalled = heartbeats(view, epoch).filter(|it| it.is_stalled).filter_map(|heartbeat| {
+    // The machine that is furthest behind is at the end of any chain of waiting.
+    let mut stalled = Vec::from_iter(heartbeats(view, epoch).filter(|it| it.is_stalled));
+    stalled.sort_by_key(|heartbeat| heartbeat.step);
+    let (first, awaited) = stalled.into_iter().find_map(|heartbeat| {
         let awaited = &epoch.member_with(heartbeat.waiting_for?)?.process;
         (*awaited != heartbeat.process).then_some((heartbeat, awaited))
-    });
-    // The machine that is furthest behind is at the end of any chain of waiting.
-    let (first, awaited) = stalled.min_by_key(|(heartbeat, _)| heartbeat.step)?;
+    })?;
     Some(format!("for spikes from {awaited} to reach {}", first.process))
 }
 

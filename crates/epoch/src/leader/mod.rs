@@ -4,6 +4,7 @@
 mod change;
 mod closing;
 mod diagnosis;
+mod losses;
 mod lost_messages;
 mod next_epoch;
 mod paging;
@@ -23,6 +24,7 @@ use tokio::time::Instant;
 use self::change::{ChangeProgress, PlannedChange};
 use self::closing::Closing;
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
+use self::losses::Losses;
 pub(crate) use self::lost_messages::check_for_lost_messages;
 use self::quarantine::{Eligibility, Quarantine};
 use self::runaway::RunawayWatch;
@@ -92,6 +94,8 @@ pub(crate) struct Leader {
     diagnosis: FailureDiagnosis,
     /// Why a new epoch is needed, and since when, counting only the time in which the store worked.
     vacancy: Option<(String, Duration)>,
+    /// The machines that have caused that vacancy.
+    losses: Losses,
     /// The epoch is over for a reason that would hold again if anybody kept any work.
     must_roll_back: bool,
     /// The epoch is over, and may have left work that a recovery can save. Nobody who wants to leave may do so before that.
@@ -114,17 +118,19 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// A leader that has yet to find its members, and to hear from those of the last epoch what work they have.
-    pub fn new(since: u64, reason: String, view: &LeaderView) -> Self {
+    /// A leader that has yet to find its members, and to hear from those of the last epoch what work they have. The
+    /// `reason` may tell of a leader that it has `replaced`.
+    pub fn new(since: u64, reason: String, replaced: Option<u64>, view: &LeaderView) -> Self {
         let vacancy = Some((reason, view.detector.store_time()));
-        Self { since, vacancy, has_work_to_save: view.epoch.is_some(), ..Self::default() }
+        let losses = Losses { named: replaced.into_iter().collect(), ..Losses::default() };
+        Self { since, vacancy, losses, has_work_to_save: view.epoch.is_some(), ..Self::default() }
     }
 
     /// No work has been committed or dropped since `uncommitted_since`.
     pub fn epoch_began(&mut self, view: &LeaderView, epoch: &Epoch, uncommitted_since: Instant) {
         let settings = view.settings;
         self.runaway = RunawayWatch::default();
-        (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
+        (self.diagnosis, self.vacancy, self.losses) = Default::default();
         (self.opportunity, self.change, self.closing, self.looked) = (None, None, None, None);
         (self.planned_for, self.must_roll_back, self.is_closed) = (None, false, false);
         let earlier = self.scheduler.as_ref();
@@ -342,6 +348,10 @@ impl Leader {
             Diagnosis::Sound => Ok(None),
             Diagnosis::Doubtful(why) => Ok(Some(why)),
             Diagnosis::Over(reason) => Err(reason),
+            Diagnosis::Lost(reason, losses) => {
+                self.losses = losses;
+                Err(reason)
+            }
         }
     }
 

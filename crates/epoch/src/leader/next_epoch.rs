@@ -1,5 +1,6 @@
 //! Finding the members and the plan of an epoch, when the last one is over or there has been none.
 
+use std::collections::BTreeSet;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -52,6 +53,9 @@ impl Leader {
         let mut undecided = selection.undecided.iter().map(|heartbeat| heartbeat.id());
         let is_open = undecided.any(|id| is_expected(id) && view.liveness(id) == Liveness::Alive);
         if may_wait && is_open && selection.regulars() < machines.max(before) {
+            return Decision::Wait(None);
+        }
+        if self.losses.may_grow(view, &selection.chosen) {
             return Decision::Wait(None);
         }
         // Whoever relaunches one machine of a run that goes on is not starting the others.
@@ -130,6 +134,7 @@ impl Leader {
             Ok(plan) => {
                 let succession =
                     self.recovery(view, &selection.chosen).map_or(Succession::Rollback, Succession::Recovery);
+                let reason = self.losses.complete(reason, view, &selection.chosen);
                 Decision::NewEpoch { members: selection.chosen, plan, reason, succession }
             }
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
@@ -144,10 +149,9 @@ impl Leader {
 
 /// Names those whose return would help, as the end of a sentence.
 fn missing(view: &LeaderView, selection: &MemberSelection) -> String {
-    let known =
-        |id| selection.chosen.iter().chain(&selection.quarantined).any(|heartbeat| heartbeat.id() == id);
+    let known = BTreeSet::from_iter(selection.chosen.iter().chain(&selection.quarantined).map(|it| it.id()));
     let former = view.epoch.iter().flat_map(|epoch| &epoch.members).map(|member| &member.process);
-    let lost = names(former.filter(|process| !known(process.id)));
+    let lost = names(former.filter(|process| !known.contains(&process.id)));
     let quarantined = names(selection.quarantined.iter().map(|heartbeat| &heartbeat.process));
     let clauses = [("missing", lost), ("to be tried again", quarantined)];
     clauses.iter().filter(|(_, who)| !who.is_empty()).map(|(what, who)| format!("; {what}: {who}")).collect()

@@ -24,6 +24,8 @@ pub(crate) struct Knowledge<'a> {
     /// What the ranks have to know of the run's earlier models.
     pub past: RunPast,
     pub launched: Instant,
+    /// The wave in which this machine has opened the store, counted from 0. Those of the first have tested it.
+    pub opening_wave: u32,
     pub log: LogView,
     pub(super) rate_limit: Option<RateLimit>,
     /// What this machine will next say of itself in the store.
@@ -71,6 +73,7 @@ impl<'a> Knowledge<'a> {
             past,
             network,
             launched,
+            opening_wave: 0,
             log: LogView::new(log),
             rate_limit: None,
             detector: FailureDetector::new(
@@ -125,6 +128,30 @@ impl<'a> Knowledge<'a> {
 
     pub(super) fn run_size(&self) -> usize {
         self.log.members().len().max(self.settings.machines)
+    }
+
+    /// See [`Settings::large_run_machines`].
+    pub fn is_large_run(&self) -> bool {
+        self.log.members().len() >= self.settings.large_run_machines
+    }
+
+    /// Whether this machine has a use for the last commit's parts or totals: to put the store to a trial, or for the outcome of
+    /// a stop.
+    pub fn needs_whole_commits(&self) -> bool {
+        let Heartbeat { leaving, cannot_use_store, trial, .. } = &self.heartbeat;
+        *leaving || *cannot_use_store || !trial.is_plain() || self.access.needs_trials()
+    }
+
+    /// The least time between two rounds of decisions. A leader looks at every machine in each round, and every machine sends it
+    /// news for each window. If each piece of news began a round, its work would grow with the square of the machines.
+    pub fn rest_between_rounds(&self) -> Duration {
+        // A round takes 2 to 3 µs for each machine, so the rounds get about a twentieth of a core. With few they need no rest.
+        const REST_A_MACHINE: Duration = Duration::from_micros(50);
+        const FEW_MACHINES: usize = 64;
+        match self.detector.watched_count() {
+            ..FEW_MACHINES => Duration::ZERO,
+            watched => (watched as u32 * REST_A_MACHINE).min(self.intervals().hint / 2),
+        }
     }
 
     /// The time between two reads of the log, unless a hint says that it has grown. A leader need not read it often,

@@ -5,13 +5,20 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Placement, Plan, Rank};
-use ranvier_store::{Commit, Handover, LogSummary, LogViolation, Record, StoreError};
+use ranvier_store::{
+    Commit, EncodedPart, Handover, LogSummary, LogViolation, Outline, Record, Share, StoreError,
+    gather_enclosed_output,
+};
+use serde_json::json;
 use tokio::time::Instant;
 
 use super::knowledge::Knowledge;
 use super::planner::Planner;
+use super::stepping_down::SteppingDown;
+use crate::cost::WindowCost;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
+use crate::intervals::Intervals;
 use crate::leader::{Decision, Leader, Succession, check_for_lost_messages};
 use crate::planning::Answer;
 use crate::{DeadEnd, Epoch, EpochMetadata, Error, Event, Member, OPEN_END, Recovery, Timing, recovery};
@@ -26,36 +33,52 @@ pub(crate) struct Leadership<'a> {
     /// Whom the run waits for, as far as this machine can tell.
     pub(super) held_up: Option<String>,
     /// How often this machine has refused the members' output since the last commit.
-    refusals: u32,
+    pub(super) refusals: u32,
     /// The machines of another release that it has warned of.
     left_out: BTreeSet<u64>,
     /// See [`EpochMetadata::has_short_jobs`].
     has_short_jobs: bool,
     /// Whether it has led an epoch with members.
     has_led: bool,
+    /// The epoch and the end of the last window whose enclosed output it has written.
+    pub gathered: Option<(u64, Step)>,
+    pub(super) stepping_down: SteppingDown,
+    /// Since when it has had a reason to take over.
+    candidate_since: Option<Instant>,
 }
 
 /// What is next offered to the log.
 pub(crate) enum NextRecord {
     Epoch(Box<Epoch>),
-    /// Each working member's share, after the first of its ranks, and what the output that the log carries has cost.
-    Commit(Vec<(Rank, Saved)>, Box<Timing>),
+    Commit(Box<NextCommit>),
+}
+
+pub(crate) struct NextCommit {
+    /// Of each working member.
+    shares: Vec<Share>,
+    timing: Timing,
+    /// The parts with the output that the members have enclosed, unless those are durable. The commit has to wait for them.
+    pub unwritten: Vec<EncodedPart>,
+    /// Its epoch and its end.
+    pub window: (u64, Step),
+    /// In a large run, what its outline says of the cost, and whether that has the counts by population.
+    outline: Option<(WindowCost, bool)>,
 }
 
 impl NextRecord {
-    /// The record that follows `log`, stamped with the wall clock's time.
-    pub fn after(self, log: &LogSummary, unix_ms: u64) -> Result<Record, StoreError> {
+    /// The record that follows `log`, stamped with the wall clock's time, and its outline if it is to have one.
+    pub fn after(self, log: &LogSummary, unix_ms: u64) -> Result<(Record, Option<Outline>), StoreError> {
         match self {
             Self::Epoch(mut epoch) => {
                 epoch.metadata.unix_ms = unix_ms;
-                Ok(epoch.record(log))
+                Ok((epoch.record(log), None))
             }
-            Self::Commit(saved, carried) => {
-                let start = Timing { unix_ms, ..*carried };
-                let timing =
-                    saved.iter().fold(start, |timing, (first, it)| timing.extended(*first, &it.timing));
-                let shares: Vec<_> = saved.into_iter().map(|(_, saved)| saved.share).collect();
-                Ok(Record::Commit(log.next_commit(&shares, serde_json::json!(timing))?))
+            Self::Commit(next) => {
+                let NextCommit { shares, timing, unwritten, outline, .. } = *next;
+                assert!(unwritten.is_empty(), "a commit names only parts that are durable");
+                let commit = log.next_commit(&shares, json!(Timing { unix_ms, ..timing }))?;
+                let outline = outline.map(|(cost, has_counts)| Outline::of(&commit, json!(cost), has_counts));
+                Ok((Record::Commit(commit), outline))
             }
         }
     }
@@ -75,11 +98,18 @@ impl<'a> Leadership<'a> {
                 log.committed() <= last.start || log.committed() < last.until && had_them()
             }),
             has_led: false,
+            gathered: None,
+            stepping_down: SteppingDown::default(),
+            candidate_since: None,
         }
     }
 
-    pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
-        let first = || Leader::new(epoch.number, epoch.metadata.reason.clone(), &known.view());
+    pub(super) fn enter(&mut self, known: &mut Knowledge, epoch: &Epoch, predecessor: Option<u64>) {
+        self.stepping_down.enter(known, epoch, predecessor);
+        self.candidate_since = None;
+        // The reason for a takeover names the last leader only if the run has been going on under that one.
+        let replaced = predecessor.filter(|_| epoch.metadata.reason.contains("the leader"));
+        let first = || Leader::new(epoch.number, epoch.metadata.reason.clone(), replaced, &known.view());
         if known.leads() && self.leader.is_none() {
             // What it waited for as a follower is not what the run waits for.
             self.held_up = None;
@@ -97,7 +127,6 @@ impl<'a> Leadership<'a> {
     }
 
     pub(super) fn handle_commit(&mut self, known: &Knowledge, commit: &Commit, timing: &Timing) {
-        self.refusals = 0;
         let (Some(leader), Some(epoch)) = (&mut self.leader, &known.log.epoch) else { return };
         leader.committed(commit.end(), Duration::from_micros(timing.checkpoint_us), Instant::now());
         leader.look_for_better_epoch(None);
@@ -168,7 +197,11 @@ impl<'a> Leadership<'a> {
         if self.leader.is_none() {
             let stays = !known.heartbeat.leaving || known.view().has_unsaved_steps(&known.heartbeat);
             // Others take a leader without a heartbeat for one that has left.
-            let Some(reason) = vacancy(known).filter(|_| known.news.written > 0 && stays) else {
+            let relief = || self.stepping_down.reason_to_relieve(known, known.log.leader()?);
+            let reason = vacancy(known).or_else(relief).filter(|_| known.news.written > 0 && stays);
+            self.candidate_since = reason.as_ref().map(|_| self.candidate_since.unwrap_or_else(Instant::now));
+            let is_its_turn = self.candidate_since.is_some_and(|it| it.elapsed() >= wait_for_turn(known));
+            let Some(reason) = reason.filter(|_| is_its_turn) else {
                 self.held_up = what_a_follower_waits_for(known, is_member);
                 return Ok(None);
             };
@@ -176,7 +209,7 @@ impl<'a> Leadership<'a> {
                 return Ok(Some(self.epoch(known, &[], None, reason, Succession::Rollback)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
-            candidate = Some(Leader::new(0, reason, &known.view()));
+            candidate = Some(Leader::new(0, reason, None, &known.view()));
         }
         let knows_everyone =
             || known.is_standalone() || (known.has_listed_machines && known.detector.has_read_everyone());
@@ -206,11 +239,7 @@ impl<'a> Leadership<'a> {
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
-            Decision::Commit(saved) => {
-                let carrying = view.epoch.filter(|_| known.log.summary.carried().is_some());
-                let carried = carrying.map(Epoch::carried_timing).unwrap_or_default();
-                (Some(NextRecord::Commit(saved, carried.into())), None)
-            }
+            Decision::Commit(saved) => (Some(self.commit(known, saved)), None),
             Decision::NewEpoch { members, plan, reason, succession } => {
                 (Some(self.epoch(known, &members, Some(plan), reason, succession)), None)
             }
@@ -229,6 +258,24 @@ impl<'a> Leadership<'a> {
             known.detector.note_failed_epoch();
         }
         Ok(record)
+    }
+
+    /// The commit of what each working member has `saved`, which comes after the first of its ranks.
+    fn commit(&self, known: &Knowledge, saved: Vec<(Rank, Saved)>) -> NextRecord {
+        let log = &known.log;
+        let carrying = log.epoch.as_ref().filter(|_| log.summary.carried().is_some());
+        let carried = carrying.map(Epoch::carried_timing).unwrap_or_default();
+        let timing = saved.iter().fold(carried, |timing, (first, it)| timing.extended(*first, &it.timing));
+        let mut shares = Vec::from_iter(saved.into_iter().map(|(_, saved)| saved.share));
+        let window = (log.latest_epoch, shares[0].end);
+        let mut unwritten = gather_enclosed_output(log.summary.run(), &mut shares);
+        if self.gathered == Some(window) {
+            unwritten.clear();
+        }
+        let outline =
+            || (log.meter.summary_of(log.latest_epoch, &timing), known.settings.max_rate_hz.is_some());
+        let outline = known.is_large_run().then(outline);
+        NextRecord::Commit(Box::new(NextCommit { shares, timing, unwritten, window, outline }))
     }
 
     /// Fails under a leader of another release. A leader says whom it leaves out for that.
@@ -316,6 +363,7 @@ impl<'a> Leadership<'a> {
             window: settings.window.steps,
             keep: settings.keep.clone(),
             members,
+            places: Default::default(),
             metadata: EpochMetadata {
                 leader: known.heartbeat.process.clone(),
                 reason,
@@ -385,6 +433,20 @@ fn longest_until(known: &Knowledge, members: &[&Heartbeat]) -> Step {
     };
     let inherited = log.epoch.as_ref().filter(goes_on).map(Epoch::run_until).filter(|&end| end != OPEN_END);
     launches().map(|it| it.until).chain(inherited).fold(known.settings.until, Ord::max)
+}
+
+/// How long this machine leaves a takeover to others. A claim begins with a test of the store, and a thousand of those would only
+/// slow the one that wins. So the first few machines go first, then twice as many, and so on.
+fn wait_for_turn(known: &Knowledge) -> Duration {
+    const FIRST_CANDIDATES: usize = 16;
+    let Intervals { hint, timeouts, .. } = known.intervals();
+    if !known.view().takes_part(known.id()) {
+        return known.opening_wave * timeouts.direct / 2;
+    }
+    // After a silence, the members' timeouts have had that effect already.
+    let leader =
+        known.log.leader().map(|it| it.id).filter(|&id| known.detector.liveness(id) != Liveness::Silent);
+    (1 + leader.map_or(0, |id| known.members_ahead(id)) / FIRST_CANDIDATES).ilog2() * hint
 }
 
 /// Why the run needs a new leader, if it does.

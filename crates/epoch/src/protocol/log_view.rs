@@ -4,11 +4,15 @@ use ranvier_model::Step;
 use ranvier_store::{Commit, LogSummary, StoreError};
 use tokio::time::Instant;
 
-use crate::cost::CostMeter;
-use crate::{Epoch, EpochMetadata, Member, Process, Timing};
+use crate::cost::{CostMeter, WindowCost};
+use crate::{Epoch, EpochMetadata, Member, Process};
 
 pub(crate) struct LogView {
+    /// On a follower in a large run, this lacks the commits of which only the outlines have been read. It has all that come before
+    /// the latest epoch or repair.
     pub summary: LogSummary,
+    /// How many records it has followed, those commits included.
+    pub records: u64,
     pub committed: Step,
     /// The number of the latest epoch, or 0.
     pub latest_epoch: u64,
@@ -30,6 +34,7 @@ impl LogView {
     pub(super) fn new(log: &LogSummary) -> Self {
         Self {
             summary: log.clone(),
+            records: log.records(),
             committed: log.committed(),
             latest_epoch: 0,
             metadata: None,
@@ -54,9 +59,9 @@ impl LogView {
         self.epoch.iter().flat_map(Epoch::workers)
     }
 
-    pub(super) fn commit(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
+    pub(super) fn commit(&mut self, commit: &Commit, shares: usize, cost: &WindowCost, launched: Instant) {
         if self.meter.is_counting {
-            self.meter.add(commit, timing, launched);
+            self.meter.add(commit, shares, cost, launched);
         }
         (self.committed, self.takeovers_since_commit) = (commit.end(), 0);
         self.uncommitted_since = Instant::now();

@@ -241,15 +241,15 @@ impl Membership {
     }
 
     /// Forgets what a commit has made needless, and tells the ranks of it.
-    pub(super) fn handle_commit(&mut self, known: &mut Knowledge, commit: &Commit) {
+    pub(super) fn handle_commit(&mut self, known: &mut Knowledge, commit: &Commit, shares: usize) {
         known.heartbeat.saved.retain(|saved| saved.share.end > commit.end());
         known.heartbeat.saved_so_far.take_if(|saved| saved.share.start < commit.end());
-        self.saver.committed(commit.start);
+        self.saver.committed(commit.start..commit.end());
         if self.is_member() || known.stands_by() {
             self.rank_failures = 0;
         }
         let Some(current) = &self.current else { return };
-        self.has_committed_with_others |= commit.spikes.shares.len() > 1;
+        self.has_committed_with_others |= shares > 1;
         if current.only_hands_over() && commit.end() > current.epoch.start {
             self.current = None;
             known.heartbeat.enter(known.heartbeat.epoch);

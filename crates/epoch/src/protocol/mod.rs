@@ -19,6 +19,7 @@ mod planner;
 mod probing;
 mod saver;
 mod standing;
+mod stepping_down;
 mod stopping;
 mod trials;
 mod upload_limit;
@@ -27,17 +28,20 @@ mod watching;
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, LogSummary, Record};
+use ranvier_store::{Commit, FollowedLog, FollowedRecord, Outline, Record};
+use serde::Deserialize;
 use tokio::time::Instant;
 
 pub(crate) use self::fault_search::FailingTransfers;
 pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
+pub(crate) use self::leadership::NextRecord;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
 use self::standing::LastAccount;
 use self::stopping::ClosingProgress;
 pub use self::upload_limit::PARTS_IN_FLIGHT;
+use crate::cost::WindowCost;
 use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
 use crate::{Epoch, Error, Event, OPEN_END, Timing, address};
@@ -72,20 +76,26 @@ impl<'a> Protocol<'a> {
         }
     }
 
-    /// Takes in the new `records`, with which the log has become `log`. Of their epochs it enters only the last.
-    pub fn handle_records(&mut self, records: Vec<Record>, log: &LogSummary) -> Result<(), Error> {
+    /// Takes in the new records of the log. Of their epochs it enters only the last.
+    pub fn handle_records(&mut self, followed: &mut FollowedLog) -> Result<(), Error> {
+        let (records, log) = (std::mem::take(&mut followed.unseen), &followed.summary);
         let mut window = self.known.log.summary.epoch().and_then(|epoch| epoch.window_steps);
-        self.known.log.summary = log.clone();
+        (self.known.log.summary, self.known.log.records) = (log.clone(), followed.records());
         // An epoch of a thousand machines takes a while to interpret, so the last one is kept for below.
         let mut interpreted: Option<Epoch> = None;
         for record in records {
+            let record = match record {
+                FollowedRecord::Whole(record) => record,
+                FollowedRecord::Outlined(outline) => {
+                    self.check_controller(interpreted.as_ref())?;
+                    let cost = WindowCost::deserialize(&outline.commit.timing).unwrap_or_default();
+                    self.handle_outline(&outline, &cost, window)?;
+                    continue;
+                }
+            };
             match record {
                 Record::Commit(commit) => {
-                    let committing = interpreted.as_ref().or(self.known.log.epoch.as_ref());
-                    let ours = self.known.settings.controller;
-                    if ours.is_some() && committing.is_none_or(|epoch| epoch.metadata.controller != ours) {
-                        return Err(Error::Overtaken);
-                    }
+                    self.check_controller(interpreted.as_ref())?;
                     self.handle_commit(&commit, window)?
                 }
                 Record::Epoch(record) => {
@@ -135,18 +145,40 @@ impl<'a> Protocol<'a> {
         dead_end.cloned().map(Error::DeadEnd).map_or(Ok(()), Err)
     }
 
+    /// Fails if a commit is not of this machine's script. The committing epoch is given if it has not been entered yet.
+    fn check_controller(&self, interpreted: Option<&Epoch>) -> Result<(), Error> {
+        let (committing, ours) =
+            (interpreted.or(self.known.log.epoch.as_ref()), self.known.settings.controller);
+        let is_overtaken = ours.is_some() && committing.is_none_or(|epoch| epoch.metadata.controller != ours);
+        if is_overtaken { Err(Error::Overtaken) } else { Ok(()) }
+    }
+
     /// `window` is the fixed length of a window in the commit's epoch.
     fn handle_commit(&mut self, commit: &Commit, window: Option<Step>) -> Result<(), Error> {
-        let (known, timing) = (&mut self.known, Timing::of(commit));
-        known.log.commit(commit, &timing, known.launched);
-        known.report(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
+        let timing = Timing::of(commit);
+        let cost = self.known.log.meter.measure(commit.epoch, &timing);
+        self.handle_outline(&Outline::of(commit, serde_json::Value::Null, true), &cost, window)?;
+        self.leadership.handle_commit(&self.known, commit, &timing);
+        self.maintenance.has_garbage |= self.known.leads() && self.known.log.epoch.is_some();
+        Ok(())
+    }
+
+    /// What every machine does for a commit, whether it leads or not.
+    fn handle_outline(
+        &mut self,
+        outline: &Outline,
+        cost: &WindowCost,
+        window: Option<Step>,
+    ) -> Result<(), Error> {
+        let (known, &Outline { ref commit, shares, total_spikes }) = (&mut self.known, outline);
+        known.log.commit(commit, shares, cost, known.launched);
+        known.report(Event::Committed { step: commit.end(), spikes: total_spikes });
         if let Some(limit) = &mut known.rate_limit {
             limit.add(known.network, commit, window)?;
         }
         known.detector.note_commit();
-        self.membership.handle_commit(known, commit);
-        self.leadership.handle_commit(known, commit, &timing);
-        self.maintenance.has_garbage |= known.leads() && known.log.epoch.is_some();
+        self.membership.handle_commit(known, commit, shares);
+        self.leadership.refusals = 0;
         Ok(())
     }
 
@@ -179,7 +211,7 @@ impl<'a> Protocol<'a> {
         if epoch.is_paged() && self.membership.is_member() {
             known.report(Event::Warning(IS_PAGING.into()));
         }
-        self.leadership.enter(known, epoch);
+        self.leadership.enter(known, epoch, predecessor);
         known.choose_whom_to_watch(&epoch.metadata.leader, predecessor);
         Ok(())
     }
@@ -188,6 +220,7 @@ impl<'a> Protocol<'a> {
     /// fail, if they do. Says whether the machine was asked to stop and now may.
     pub fn update(&mut self, store_trouble: Option<String>) -> bool {
         self.leadership.publish_schedule(&mut self.known);
+        self.leadership.stepping_down.publish(&mut self.known);
         self.membership.follow_schedule(&mut self.known);
         self.membership.publish_building(&mut self.known);
         self.extend_stop();
@@ -218,9 +251,11 @@ impl<'a> Protocol<'a> {
         let follower_poll = intervals.heartbeat.min(4 * intervals.poll);
         let (news, poll) = match known.leads() {
             true if known.is_standalone() => (intervals.heartbeat, intervals.heartbeat),
+            // Without hints, news waits for the writer's turn and then for this one. Reads are the cheaper of the two.
+            true if known.is_large_run() => (SHORTEST_POLL, (intervals.poll / 4).max(SHORTEST_POLL)),
             true => (SHORTEST_POLL, intervals.poll),
             // A member's ranks may be waiting for the leader's schedule.
-            false if self.membership.is_member() => (known.news_interval(), follower_poll),
+            false if self.membership.is_member() => (known.least_news_interval(), follower_poll),
             false => (intervals.poll, follower_poll),
         };
         known.detector.read_intervals(news, poll)

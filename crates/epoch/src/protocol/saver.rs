@@ -19,6 +19,10 @@ const MOST_WRITES: usize = 32;
 /// side by side in all, as far as their memory allows.
 const PARTS_IN_FLIGHT_TOGETHER: u64 = 128;
 
+/// In a large run, a heartbeat encloses up to so much output of uncommitted windows. A thousand machines then leave at most a few
+/// files for each megabyte, and their leader reads at most some tens of megabytes for a commit.
+const MOST_ENCLOSED_BYTES: u64 = 32 << 10;
+
 /// Packs the ranks' pieces into parts, and tells when all parts of a window are durable.
 pub(crate) struct Saver {
     run: RunId,
@@ -27,6 +31,10 @@ pub(crate) struct Saver {
     most_parts: u64,
     pub(super) last_write: LastWrite,
     kept_state_bytes: u64,
+    /// See [`Settings::large_run_machines`].
+    large_run_machines: usize,
+    /// Set if so many machines save: what its shares of uncommitted windows enclose, in bytes, by the ends of those.
+    enclosed_bytes: Option<BTreeMap<Step, u64>>,
     /// By epoch. There are several after a recovery.
     roles: BTreeMap<u64, Role>,
     /// By their starts.
@@ -69,7 +77,7 @@ enum Window {
 impl Saver {
     pub fn new(
         run: RunId,
-        &Settings { part_bytes, parts_in_flight, kept_state_bytes, timeouts, .. }: &Settings,
+        &Settings { part_bytes, parts_in_flight, kept_state_bytes, large_run_machines, timeouts, .. }: &Settings,
     ) -> Self {
         let (roles, windows, unwritten, kept) = Default::default();
         Self {
@@ -79,6 +87,8 @@ impl Saver {
             most_parts: parts_in_flight,
             so_far: None,
             kept_state_bytes,
+            large_run_machines,
+            enclosed_bytes: None,
             roles,
             windows,
             unwritten,
@@ -92,6 +102,8 @@ impl Saver {
         self.limit.is_alone = shares == 1;
         self.limit.most_parts =
             (PARTS_IN_FLIGHT_TOGETHER / shares as u64).max(PARTS_IN_FLIGHT).min(self.most_parts);
+        // The shares of earlier epochs are dropped or opened again.
+        self.enclosed_bytes = (shares >= self.large_run_machines).then(BTreeMap::new);
         self.roles.insert(epoch, Role { epoch, share, ranks });
     }
 
@@ -123,9 +135,10 @@ impl Saver {
         self.kept.retain(|&(start, _)| start < committed);
     }
 
-    /// The window after `start` is committed, so no rollback needs an earlier state.
-    pub fn committed(&mut self, start: Step) {
-        self.kept.retain(|&(kept, _)| kept >= start);
+    /// This `window` is committed, so no rollback needs an earlier state.
+    pub fn committed(&mut self, window: Range<Step>) {
+        self.kept.retain(|&(kept, _)| kept >= window.start);
+        self.enclosed_bytes.iter_mut().for_each(|bytes| bytes.retain(|&end, _| end > window.end));
     }
 
     pub fn kept_state(&self) -> Vec<EncodedPart> {
@@ -185,7 +198,15 @@ impl Saver {
             self.windows.insert(start, Window::Open(open));
             return None;
         }
-        let (share, last_parts) = open.builder.finish();
+        let (share, last_parts) = match &mut self.enclosed_bytes {
+            Some(bytes) => {
+                let (share, parts) =
+                    open.builder.finish_enclosing(MOST_ENCLOSED_BYTES - bytes.values().sum::<u64>());
+                bytes.insert(share.end, share.enclosed.bytes());
+                (share, parts)
+            }
+            None => open.builder.finish(),
+        };
         self.queue(start, last_parts);
         let timing = Timing::from_phase_times(ranks.start, &Vec::from_iter(open.finished.into_values()));
         let (end, timing) = (share.end, timing.inheriting(open.inherited));

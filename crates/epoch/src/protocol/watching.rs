@@ -38,6 +38,12 @@ impl Knowledge<'_> {
         self.actions.extend(knocks.map(|(id, address)| Action::Knock(id, address, timeout)));
     }
 
+    /// How many members come before this machine in the last epoch, without the one with the id `leader`.
+    pub(super) fn members_ahead(&self, leader: u64) -> usize {
+        let ahead = self.log.members().map(|member| member.process.id).take_while(|&id| id != self.id());
+        ahead.filter(|&id| id != leader).count()
+    }
+
     /// For an epoch that has just begun under this `leader`. The one before was led by the `predecessor`.
     pub(super) fn choose_whom_to_watch(&mut self, leader: &Process, predecessor: Option<u64>) {
         let is_takeover = predecessor != Some(leader.id);
@@ -58,8 +64,7 @@ impl Knowledge<'_> {
             let forgotten = self.detector.forget(|id, _| id != leader.id);
             self.actions.extend(forgotten.into_iter().map(Action::CancelRead));
             // Not all followers race to replace a silent leader: the first member does, then two more, then four.
-            let ahead = self.log.members().map(|member| member.process.id).take_while(|&id| id != self.id());
-            let turn = (1 + ahead.filter(|&id| id != leader.id).count()).ilog2();
+            let turn = (1 + self.members_ahead(leader.id)).ilog2();
             let doublings = self.log.takeovers_since_commit.saturating_sub(TAKEOVERS_BY_CHANCE);
             self.detector.watch_process(leader, expects_hints);
             self.detector.extend_timeouts(leader.id, doublings, turn * self.intervals().hint);

@@ -13,6 +13,7 @@ mod keeping_work;
 mod kept_states;
 mod laggards;
 mod large_parts;
+mod large_runs;
 mod local_ranks;
 mod lopsided;
 mod losses_in_a_row;

@@ -36,6 +36,10 @@ pub struct Disk {
     pub checkpoint_reads: u64,
     /// The same for a part with state.
     pub state_reads: u64,
+    /// What each client has read, without its listings.
+    pub reads: BTreeMap<u64, Reads>,
+    /// The clients that have listed the log.
+    pub log_listers: BTreeSet<u64>,
     /// How often a leader has tried to append an epoch with a handover.
     pub handover_attempts: u64,
     /// When each part of a state or of the results has landed.
@@ -48,6 +52,12 @@ pub struct Disk {
     pub is_directory: bool,
     pub weather: Weather,
     pub bug: Option<Bug>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Reads {
+    pub calls: usize,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -125,6 +135,8 @@ impl Medium {
             small_writes: 0,
             checkpoint_reads: 0,
             state_reads: 0,
+            reads: BTreeMap::new(),
+            log_listers: BTreeSet::new(),
             handover_attempts: 0,
             parts_landed: Vec::new(),
             removed_run: None,
@@ -467,8 +479,10 @@ impl Backend for Client {
         let is_machine = ![0, u64::MAX].contains(&self.id);
         self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.medium.disk().state_reads += u64::from(is_machine && key.starts_with("state/"));
+        self.medium.disk().reads.entry(self.id).or_default().calls += 1;
         let Some(bytes) = self.read(|disk| disk.visible.get(key).cloned()).await? else { return Ok(None) };
         let read = bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize));
+        self.medium.disk().reads.entry(self.id).or_default().bytes += read.len();
         let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
         let is_state = key.starts_with("state/");
         let fatal = match handicap {
@@ -487,6 +501,7 @@ impl Backend for Client {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        self.medium.disk().log_listers.extend((folder == "log").then_some(self.id));
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         self.read(|disk| {
             let inside = disk.visible.range(prefix.clone()..).map_while(|(key, _)| key.strip_prefix(&prefix));

@@ -185,3 +185,14 @@ fn a_limit_forces_no_commit_and_still_stops_a_runaway_long_before_the_window_wou
         );
     }
 }
+
+#[test]
+fn the_followers_in_a_large_run_come_to_the_verdict_of_one_machine() {
+    for (limit_hz, stops) in turning_limits_hz(1).into_iter().zip([true, false]) {
+        for window in [WindowLength::fixed(STRETCH), WindowLength { steps: None, time: Some(5 * SECOND) }] {
+            let settings =
+                Settings { large_run_machines: 2, ..limited(limit_hz, Verdicts::AtAnyCommit, 4, window) };
+            assert_eq!(run_coarse(1, &settings, async |_| ()).verdict.is_some(), stops, "{window:?}");
+        }
+    }
+}

@@ -24,6 +24,9 @@ pub(crate) const CALLS_IN_FLIGHT: usize = 32;
 /// Fails if a file that is being uploaded no longer holds what it should.
 pub type FileCheck<'a> = dyn Fn() -> Result<(), BackendError> + Sync + 'a;
 
+/// Chooses some of the names in a folder.
+pub type NameTest = Arc<dyn Fn(&str) -> bool + Send + Sync>;
+
 /// Named objects that appear whole or not at all. Keys are paths with `/`. It displays as its location.
 #[async_trait]
 pub trait Backend: fmt::Display + Send + Sync {
@@ -117,10 +120,15 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(names)
     }
 
-    /// The same as [`list`](Self::list), for a large folder. The ascending `borders` are names that cut it into pieces,
-    /// which a medium whose listings are slow fetches side by side.
-    async fn list_in_pieces(&self, folder: &str, _borders: &[String]) -> Result<Vec<String>, BackendError> {
-        self.list(folder).await
+    /// How many names in a large folder are `chosen`. A medium for real runs never has all of them in memory. The ascending
+    /// `borders` are names that cut the folder into pieces, which a medium whose listings are slow fetches side by side.
+    async fn count(
+        &self,
+        folder: &str,
+        _borders: &[String],
+        chosen: NameTest,
+    ) -> Result<usize, BackendError> {
+        Ok(self.list(folder).await?.iter().filter(|name| chosen(name)).count())
     }
 
     /// Removes an object or an unfinished write, if it exists. A power cut may bring it back.

@@ -112,8 +112,8 @@ impl Backend for Patient {
         self.insist(|| self.medium.list_after(folder, name)).await
     }
 
-    async fn list_in_pieces(&self, folder: &str, borders: &[String]) -> Outcome<Vec<String>> {
-        self.insist(|| self.medium.list_in_pieces(folder, borders)).await
+    async fn count(&self, folder: &str, borders: &[String], chosen: super::NameTest) -> Outcome<usize> {
+        self.insist(|| self.medium.count(folder, borders, chosen.clone())).await
     }
 
     async fn delete(&self, key: &str) -> Outcome<()> {

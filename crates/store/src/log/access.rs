@@ -1,16 +1,18 @@
 //! Reading and appending. A record enters a [`LogFold`] only once it is durable.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
 use super::links::{Links, OF_ANOTHER_BRANCH, link};
-use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
+use super::{FORMAT_VERSION, History, LogFold, Outline, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
 use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_copy_key, record_key, record_name};
-use crate::seal::{checksum_of, seal, unseal};
+use crate::seal::{checksum_of, seal, seal_with_rest, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
 /// The result of an attempt to append. In both cases the caller's [`LogFold`] now includes the record with that number.
@@ -32,6 +34,16 @@ struct LogEntry<R> {
     #[serde(default, skip_serializing_if = "Links::is_empty")]
     follows: Links,
     record: R,
+}
+
+/// The fields of a [`LogEntry`] that come before its `record`, with an outline of that.
+#[derive(Serialize)]
+struct OutlinedHead<'a> {
+    format: u32,
+    number: u64,
+    writer: String,
+    follows: Links,
+    outline: &'a Outline,
 }
 
 /// A record as it was read.
@@ -106,11 +118,27 @@ impl Store {
     /// After an error the record may be in the log, or get there later. To find out, call this again with the same
     /// record.
     pub async fn append(&self, log: &mut impl LogFold, record: Record) -> Result<Appended> {
+        self.append_with_outline(log, record, None).await
+    }
+
+    /// The same, and a commit may be given an `outline` for those who [skim](Store::skim) the log.
+    pub async fn append_with_outline(
+        &self,
+        log: &mut impl LogFold,
+        record: Record,
+        outline: Option<&Outline>,
+    ) -> Result<Appended> {
         log.check(&record)?;
         self.advance_landmark(log.summary());
         let (run, number) = (log.summary().run(), log.summary().records());
         let (key, before) = (record_key(run, number), log.summary().bookmark());
-        let ours = self.encode(log.summary().header().format(), number, log.summary().links.clone(), &record);
+        let ours = self.encode(
+            log.summary().header().format(),
+            number,
+            log.summary().links.clone(),
+            &record,
+            outline,
+        );
         let other = match self.create_or_read(&key, ours.clone()).await {
             Ok(other) => other.filter(|other| *other != ours),
             Err(error) if error.is_transient() => return Err(self.unless_gone(run, error).await),
@@ -285,12 +313,25 @@ impl Store {
     }
 
     pub(crate) fn encode_header(&self, header: RunHeader) -> Bytes {
-        self.encode(header.format(), 0, Links::new(), &Record::Header(header))
+        self.encode(header.format(), 0, Links::new(), &Record::Header(header), None)
     }
 
-    fn encode(&self, format: u32, number: u64, follows: Links, record: &Record) -> Bytes {
-        let (format, writer) = (format.into(), format!("{:016x}", self.writer));
-        seal(&LogEntry { format, number, writer, follows, record })
+    fn encode(
+        &self,
+        format: u32,
+        number: u64,
+        follows: Links,
+        record: &Record,
+        outline: Option<&Outline>,
+    ) -> Bytes {
+        let writer = format!("{:016x}", self.writer);
+        match outline {
+            Some(outline) => seal_with_rest(
+                &OutlinedHead { format, number, writer, follows, outline },
+                &BTreeMap::from([("record", record)]),
+            ),
+            None => seal(&LogEntry { format: format.into(), number, writer, follows, record }),
+        }
     }
 }
 

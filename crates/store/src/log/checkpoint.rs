@@ -15,7 +15,7 @@ use super::access::{Entry, decode};
 use super::chain::check_links;
 use super::links::{link, with_vouchers};
 use super::summary::{Numbered, RepairEntry};
-use super::{LogSummary, Record, RunHeader};
+use super::{LogFold, LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
 use crate::old::{RUN_LOG_FORMAT, is_old_record};
 use crate::seal::{checksum_of, seal, unseal};
@@ -64,9 +64,26 @@ impl Store {
         Ok(log)
     }
 
+    /// The same [without a listing](Store::read_summary_listing_if), for what each machine of a launch looks up before it opens the store.
+    pub async fn unlisted_summary(&self) -> Result<Option<LogSummary>> {
+        let mut log = None;
+        self.read_summary_listing_if(&mut log, |_| false).await?;
+        Ok(log)
+    }
+
     /// Like [`Store::summary`], but a call that fails or is dropped leaves what it has read in `progress`, and the next
     /// call goes on from there. That matters for a long log that has no checkpoint.
     pub async fn read_summary(&self, progress: &mut Option<LogSummary>) -> Result<()> {
+        self.read_summary_listing_if(progress, |_| true).await
+    }
+
+    /// The same, but the log is listed only if it `needs_listing`. In a directory a listing passes over all records. Without one, a
+    /// gap of several records passes for the end, so the caller must [make it](Store::read_listed_records) before it appends.
+    pub async fn read_summary_listing_if(
+        &self,
+        progress: &mut Option<LogSummary>,
+        needs_listing: impl FnOnce(&LogSummary) -> bool,
+    ) -> Result<()> {
         if progress.is_none()
             && let Some(header) = self.header().await?
         {
@@ -75,11 +92,17 @@ impl Store {
         }
         let Some(log) = progress else { return Ok(()) };
         self.read_new_records(log).await?;
-        // Only a listing shows records that lie beyond a wide gap.
-        let listed = self.listed_records(log.run(), log.records()).await?;
-        self.read_through(log, listed).await?;
+        if needs_listing(log) {
+            self.read_listed_records(log).await?;
+        }
         // The log seems shorter than it was if a deletion is under way.
         self.confirm_opened(log).await
+    }
+
+    /// Applies all further records that a listing shows to `log`. It fails if there is a gap before them.
+    pub async fn read_listed_records(&self, log: &mut impl LogFold) -> Result<()> {
+        let listed = self.listed_records(log.summary().run(), log.summary().records()).await?;
+        self.read_through(log, listed).await
     }
 
     /// Like [`Store::summary`], but it is an error if there is no run.

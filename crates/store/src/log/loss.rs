@@ -5,6 +5,7 @@
 //! remaining records for the whole log would overwrite committed spikes, or collect them as garbage.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,7 +51,17 @@ impl Store {
             .step_by(RECORDS_A_LISTING)
             .skip(1)
             .map(|number| run.name(&record_name(number)));
-        let names = self.backend.list_in_pieces(LOG, &borders.collect::<Vec<_>>()).await?;
+        let records = log.records();
+        let is_old_record = move |name: &str| {
+            parse_record_name(name)
+                .is_some_and(|it| (1..records).contains(&it) && name == run.name(&record_name(it)))
+        };
+        if self.backend.count(LOG, &Vec::from_iter(borders), Arc::new(is_old_record)).await? as u64
+            == records - 1
+        {
+            return Ok(());
+        }
+        let names = self.backend.list(LOG).await?;
         let listed: HashSet<u64> =
             names.iter().filter(|name| run.owns(name)).filter_map(|name| parse_record_name(name)).collect();
         let unlisted: Vec<_> = (1..log.records()).filter(|number| !listed.contains(number)).collect();

@@ -8,7 +8,7 @@ use ranvier_model::{
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::{Author, EditSummary, KeepSchedule, KeptStates, RunId, StretchCounts};
+use crate::{Author, EditSummary, EnclosedOutput, KeepSchedule, KeptStates, RunId, StretchCounts};
 
 /// The version of `docs/store-format.md` that new runs have. The earlier ones are read too.
 pub const FORMAT_VERSION: u32 = 6;
@@ -423,6 +423,9 @@ pub struct Share {
     pub coverage: crate::Coverage,
     /// Its spikes and samples, if any are kept.
     pub spikes: Vec<Part>,
+    /// More of them, which the leader has to [put into a part](crate::gather_enclosed_output).
+    #[serde(default, skip_serializing_if = "EnclosedOutput::is_empty")]
+    pub enclosed: EnclosedOutput,
     /// Its states and the spikes in flight, if it owns neurons.
     pub state: Vec<Part>,
     /// Some of that was dropped for a later state. The share can be committed only [with the next](Self::followed_by).
@@ -435,6 +438,7 @@ pub struct Share {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edits: Option<EditSummary>,
     /// What its neurons did.
+    #[serde(with = "crate::sparse_activity")]
     pub activity: Activity,
     /// The same counts by stretch, if there is a rate limit.
     #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]

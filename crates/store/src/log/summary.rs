@@ -412,6 +412,7 @@ fn gather(shares: &[Share], start: Step) -> Result<(Parts, Parts, Activity), Log
     require!(!shares.is_empty(), "a window has no shares");
     let Share { author, end, .. } = shares[0];
     require!(shares.iter().all(|share| !share.lacks_state), "the state at step {end} was not saved whole");
+    require!(shares.iter().all(|it| it.enclosed.is_empty()), "some output through step {end} is in no part");
     let mut activity = Activity::default();
     for (member, share) in shares.iter().enumerate() {
         let belongs = (share.author, share.start, share.end, share.member) == (author, start, end, member);

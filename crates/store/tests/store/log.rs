@@ -16,7 +16,7 @@ async fn one_racer_wins_each_number() {
 async fn the_first_header_stands() {
     let ((folder, first), script) = (temporary(), Script::small());
     let second = open(folder.path());
-    let rival = RunHeader { seed: 2, ..script.header() };
+    let rival = RunHeader { id: RunId::new(0xb2), seed: 2, ..script.header() };
     let (a, b) = tokio::join!(first.create_run(script.header()), second.create_run(rival));
     assert_eq!(a.unwrap(), b.unwrap());
 }

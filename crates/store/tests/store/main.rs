@@ -8,6 +8,7 @@ mod collection;
 mod coverage;
 mod damage;
 mod fixture;
+mod large_runs;
 mod late_requests;
 mod links;
 mod lists;

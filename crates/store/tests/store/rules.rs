@@ -11,6 +11,7 @@ fn share(member: usize, end: Step) -> Share {
     let (spikes, state, activity) = Default::default();
     Share {
         lacks_state: false,
+        enclosed: Default::default(),
         coverage: Coverage::default(),
         author: Author::Epoch(1),
         member,

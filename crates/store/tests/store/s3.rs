@@ -203,7 +203,10 @@ async fn a_listing_can_begin_after_a_name() {
     assert_eq!(bucket.list_after("a", "2").await.unwrap(), ["2~draft", "3"]);
     assert_eq!(bucket.list_after("a", "").await.unwrap().len(), 4);
     let borders = ["1", "15", "2"].map(String::from);
-    assert_eq!(bucket.list_in_pieces("a", &borders).await.unwrap(), ["1", "2", "2~draft", "3"]);
+    assert_eq!(bucket.count("a", &borders, std::sync::Arc::new(|_| true)).await.unwrap(), 4);
+    for name in ["1", "2", "2~draft", "3"] {
+        assert_eq!(bucket.count("a", &borders, std::sync::Arc::new(move |it| it == name)).await.unwrap(), 1);
+    }
 }
 
 #[tokio::test]

@@ -107,6 +107,12 @@ impl Folder {
     /// The names in it, or `only_folders`.
     pub fn names(self, only_folders: bool) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
+        self.visit_names(only_folders, |name| names.push(name.to_owned()))?;
+        Ok(names)
+    }
+
+    /// The same, one name at a time.
+    pub fn visit_names(self, only_folders: bool, mut visit: impl FnMut(&str)) -> io::Result<()> {
         for entry in Dir::from_fd(self.0.try_clone()?.into())? {
             let entry = entry?;
             let name = OsStr::from_bytes(entry.file_name().to_bytes());
@@ -115,10 +121,10 @@ impl Folder {
                 entry.file_type().map_or_else(|| self.holds(name, SFlag::S_IFDIR), |it| it == Type::Directory)
             };
             if name != "." && name != ".." && (!only_folders || is_folder()) {
-                names.push(name.to_string_lossy().into_owned());
+                visit(&name.to_string_lossy());
             }
         }
-        Ok(names)
+        Ok(())
     }
 
     /// Makes its names durable. That takes no right to write.

@@ -36,7 +36,7 @@ use self::sharing::{Readers, share};
 use self::temp_file::TempFile;
 use self::way::Way;
 pub use self::way::{check_links_to, follow_links_to};
-use super::{Backend, BackendError, Creation, FileCheck, FileSystem, Landmark};
+use super::{Backend, BackendError, Creation, FileCheck, FileSystem, Landmark, NameTest};
 use crate::PART_BYTES;
 use crate::layout::{STATE, is_secret};
 use crate::seal::HEAD;
@@ -334,6 +334,25 @@ impl Backend for Directory {
         let list =
             |this: &Self, names: &[&str]| if_found(this.open_folder(names).and_then(|it| it.names(false)));
         Ok(self.at("list", folder, list).await?.unwrap_or_default())
+    }
+
+    async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
+        let after = name.to_owned();
+        let list = move |this: &Self, names: &[&str]| {
+            let mut later = Vec::new();
+            let keep = |name: &str| later.extend((name > after.as_str()).then(|| name.to_owned()));
+            if_found(this.open_folder(names).and_then(|it| it.visit_names(false, keep))).map(|_| later)
+        };
+        self.at("list", folder, list).await
+    }
+
+    async fn count(&self, folder: &str, _: &[String], chosen: NameTest) -> Result<usize, BackendError> {
+        let count = move |this: &Self, names: &[&str]| {
+            let mut count = 0;
+            let add = |name: &str| count += usize::from(chosen(name));
+            if_found(this.open_folder(names).and_then(|it| it.visit_names(false, add))).map(|_| count)
+        };
+        self.at("list", folder, count).await
     }
 
     async fn folders(&self, folder: &str) -> Result<Vec<String>, BackendError> {

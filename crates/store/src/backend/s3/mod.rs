@@ -412,12 +412,20 @@ impl Backend for S3 {
         self.list_between(folder, name, None, true).await
     }
 
-    async fn list_in_pieces(&self, folder: &str, borders: &[String]) -> Result<Vec<String>, BackendError> {
+    async fn count(
+        &self,
+        folder: &str,
+        borders: &[String],
+        chosen: super::NameTest,
+    ) -> Result<usize, BackendError> {
         let piece = |nth: usize| {
             let after = nth.checked_sub(1).map_or("", |before| &borders[before]);
             self.list_between(folder, after, borders.get(nth).map(String::as_str), true)
         };
-        stream::iter(0..=borders.len()).map(piece).buffered(CALLS_IN_FLIGHT).try_concat().await
+        let add = |sum: usize, names: Vec<String>| {
+            std::future::ready(Ok(sum + names.iter().filter(|it| chosen(it)).count()))
+        };
+        stream::iter(0..=borders.len()).map(piece).buffered(CALLS_IN_FLIGHT).try_fold(0, add).await
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {

@@ -1,0 +1,74 @@
+//! A leader that cannot keep up asks for a successor, and goes on leading until one has taken over.
+//!
+//! That is an ordinary change of leader, in which all members keep their work, the former leader too. If all machines are as
+//! overloaded as this one, each change only costs time. So a follower that is behind itself does not take over, and each leader
+//! waits longer than the last before it asks.
+
+use std::time::Duration;
+
+use ranvier_plan::Carrier;
+
+use super::knowledge::Knowledge;
+use crate::{Epoch, Process};
+
+/// The first leader asks once it has been behind for so many direct timeouts.
+const TIMEOUTS_BEHIND: u32 = 2;
+
+/// Each later one waits so many times as long as the last, up to the second number of times.
+const GROWTH: u32 = 8;
+const MOST_GROWTHS: u32 = 3;
+
+/// Until the next commit, the timeouts of a leader that has stepped down are doubled so often.
+const DOUBLINGS: u32 = 2;
+
+/// Ends the reason of the epoch in which a successor takes over.
+const CANNOT_KEEP_UP: &str = "the leader, cannot keep up";
+
+#[derive(Default)]
+pub(super) struct SteppingDown {
+    /// How many leaders this machine has seen step down.
+    predecessors: u32,
+    /// Whether it was one of them.
+    has_stepped_down: bool,
+}
+
+impl SteppingDown {
+    /// Notes an `epoch` that has just begun. The one before was led by the `predecessor`.
+    pub fn enter(&mut self, known: &mut Knowledge, epoch: &Epoch, predecessor: Option<u64>) {
+        if predecessor != Some(epoch.metadata.leader.id) && epoch.metadata.reason.contains(CANNOT_KEEP_UP) {
+            self.predecessors += 1;
+            self.has_stepped_down |= predecessor == Some(known.id());
+            // It is slow to answer its successor, and need not lose its work for that.
+            predecessor
+                .into_iter()
+                .for_each(|id| known.detector.extend_timeouts(id, DOUBLINGS, Duration::ZERO));
+        }
+    }
+
+    /// Says in this machine's heartbeat whether it is behind, and wants a successor. Under MPI that would cost the work since the last commit,
+    /// and a stop is nearly over anyway.
+    pub fn publish(&self, known: &mut Knowledge) {
+        let timeouts = TIMEOUTS_BEHIND * GROWTH.pow(self.predecessors.min(MOST_GROWTHS));
+        let is_behind = known.leads() && known.is_large_run() && known.detector.own_load.is_behind();
+        let cannot_keep_up = is_behind
+            && known.detector.own_load.time_behind() >= timeouts * known.intervals().timeouts.direct
+            && known.settings.carrier != Carrier::Mpi
+            && !known.view().is_stopping();
+        let heartbeat = &mut known.heartbeat;
+        known.news.is_unwritten |=
+            (heartbeat.is_behind, heartbeat.cannot_keep_up) != (is_behind, cannot_keep_up);
+        (heartbeat.is_behind, heartbeat.cannot_keep_up) = (is_behind, cannot_keep_up);
+    }
+
+    /// The reason for an epoch in which this machine relieves the `leader`, if that is called for.
+    pub fn reason_to_relieve(&self, known: &Knowledge, leader: &Process) -> Option<String> {
+        let asks = known
+            .detector
+            .heartbeat(leader.id)
+            .is_some_and(|it| it.cannot_keep_up && it.epoch == known.log.latest_epoch);
+        let is_fit = known.view().takes_part(known.id())
+            && !(self.has_stepped_down || known.heartbeat.leaving || known.heartbeat.cannot_use_store)
+            && !known.detector.own_load.is_behind();
+        (asks && is_fit).then(|| format!("{leader}, {CANNOT_KEEP_UP}"))
+    }
+}
