@@ -2,9 +2,9 @@
 
 import json
 import time
-from signal import SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from .lab import record_key
+from .lab import record_key, workers
 from .media import Disk
 from .processes import now, ranvier, send, wait_for
 from .scenario import Scenario
@@ -110,6 +110,31 @@ def flap(run: Scenario) -> None:
         time.sleep(run.random.uniform(1.5, 3.5))
         launch.wake()
         time.sleep(run.random.uniform(0.1, 2))
+
+
+def starve_leader(run: Scenario) -> None:
+    """The leader's own process runs only for a moment now and then. It has to step down, and evict nobody."""
+    lab = run.lab
+    run.relaunch()
+    wait_for(lambda: len(lab.working()) == run.settings.machines, 20)
+    run.await_commit(30)
+    host, records = lab.leader(), len(lab.log)
+    if host not in run.alive():
+        return
+    launch, members = lab.live[host], set(lab.working())
+    lab.begin("starved_leader", [host])
+    end = now() + 20
+    while now() < end and lab.leader() == host:
+        launch.signal(SIGSTOP)
+        time.sleep(0.7)
+        launch.signal(SIGCONT)
+        time.sleep(0.05)
+    epochs = [it for it in lab.log[records:] if it["kind"] == "epoch"]
+    lab.counts["leaders that stepped down"] += any("keep up" in it["plan"]["reason"] for it in epochs)
+    for epoch in epochs:
+        is_own = epoch["plan"]["leader"]["host"] == host
+        if is_own and (evicted := (members & set(run.alive())) - set(workers(epoch))):
+            lab.complain("G25", f"the starved {host} left out {sorted(evicted)}: {epoch['plan']['reason']}")
 
 
 def pause_all(run: Scenario) -> None:

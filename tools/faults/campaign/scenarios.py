@@ -100,6 +100,14 @@ ONE_RUN = {
     "tree": Settings("rank rank rank kill pause stop stop_all ctrl_c", "sheet", machines=2, ranks=(1, 34)),
     "twelve": Settings(f"{NODE} blackout udp flap", "wide", machines=12),
     "many": Settings(f"{NODE} blackout", "wide", machines=24, least=8),
+    "crowd": Settings(
+        f"{LOSSES} starve_leader starve_leader kill_many repair stop_some blackout",
+        "rewarded",
+        machines=20,
+        threads=(1,),
+        options=SLICES,
+        changes=1,
+    ),
     "forty": Settings("kill kill_many pause partition one_way stop_all blackout", "sheet", 40, options=""),
     "s3": Settings(
         f"{NODE} blackout udp stall gateway no_store repair long_pause remove", spares=1, skew=True
