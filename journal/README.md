@@ -117,6 +117,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Control through the store, not a second mesh](control-through-the-store.md)
 - [A machine is a protocol without I/O, and a driver](protocol-and-driver.md)
 - [Hints over direct links, or the store alone?](hints.md)
+- [Control of a thousand machines](a-thousand-machines.md)
 - [Windows by the clock](windows-by-the-clock.md), which replaced [a window that grows with the plan](window-and-store.md)
 - [Output streams through the machine, in pieces](streaming-windows.md)
 - [A new plan takes over from running ranks](handing-neurons-over.md)
