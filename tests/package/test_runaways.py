@@ -124,3 +124,23 @@ def test_a_limit_judges_the_time_from_the_launch_that_gave_it(
     for _ in range(2):
         with pytest.raises(rv.RunawayError) if fails else contextlib.nullcontext():
             rv.run(model.copy().set("rate_limit", 20), "store", 400, window=200, **QUIET)
+
+
+def test_a_large_model_saves_for_no_stretch_and_still_fails_just_where_one_ends() -> None:
+    """Its 1.2 million weights are silent, so it would be at the end of a call before a second has passed."""
+
+    def script(committed: float) -> str:
+        model, cell = cell_with(CALM)
+        silent = model.add_population("S", 1100)
+        model.connect(silent, silent, rv.rules.AllToAll(), weight=1, delay=1, synapse_model="stdp_synapse")
+        with rv.Simulation(model, "store", **QUIET) as simulation:
+            simulation.run(1000)
+            cell.set(I_e=WILD)
+            for _ in range(2):
+                with pytest.raises(rv.RunawayError, match="ending at 1500 ms"):
+                    simulation.run(2000)
+                assert rv.open("store").committed == committed
+            cell.set(I_e=CALM)
+            return simulation.run(2000).digest
+
+    assert script(committed=1500) == script(committed=3000)
