@@ -25,8 +25,8 @@ pub(crate) enum Question {
     },
     /// Whether another plan would pay, after this `window` of a run that ends at `until`.
     Proposal { plan: Plan, window: Measured, until: Step },
-    /// Whether another plan would pay once the heirs of a recovery have `reached` the others.
-    AfterRecovery { plan: Plan, reached: Step, until: Step },
+    /// Whether another plan would pay once the heirs of a recovery have caught up, for the steps that are then `left`.
+    AfterRecovery { plan: Plan, left: Step },
     /// Whether the machines have room for a handover. `places` has the place of each `old` machine in the `new` plan.
     Room { old: Plan, new: Plan, places: Vec<Option<usize>> },
 }
@@ -142,9 +142,12 @@ impl Attempts<'_> {
             Question::Proposal { plan, window, until } => {
                 Answer::Proposal(self.attempt(|| balancer.observe(&plan, &window, until, survey)).flatten())
             }
-            Question::AfterRecovery { plan, reached, until } => {
-                let next = self.attempt(|| balancer.plan_after_recovery(&plan, until - reached, survey));
-                Answer::AfterRecovery(next.flatten().map(|plan| ProposedPlan::new(plan, reached + 1)))
+            Question::AfterRecovery { plan, left } => {
+                let next = self.attempt(|| balancer.plan_after_recovery(&plan, left, survey));
+                Answer::AfterRecovery(
+                    next.flatten()
+                        .map(|plan| ProposedPlan { follows_recovery: true, ..ProposedPlan::new(plan, 0) }),
+                )
             }
             Question::Room { old, new, places } => {
                 let has_room = || memory.is_none_or(|memory| memory.has_room(&old, &new, &places));

@@ -19,7 +19,8 @@ pub(super) struct PlannedChange {
     pub reason: String,
     /// The step before which it should not take over.
     earliest: Step,
-    /// It relieves a machine that holds the others up, so the ranks lose little by standing still for it.
+    /// It relieves a machine that holds the others up, or ends a plan that was made only for a replay. So the ranks lose little by
+    /// standing still for it.
     is_urgent: bool,
     /// Its record has been offered to the log with a handover. An append that seems to have failed may still take effect,
     /// so the ranks must never pass the step that it names.

@@ -412,8 +412,13 @@ impl Leader {
                 return Poll::Ready(Some(PlannedChange::new(&selection.chosen, plan, reason)));
             }
         }
-        let Some(ProposedPlan { plan, at, laggards }) = proposal else { return Poll::Ready(None) };
+        let Some(ProposedPlan { plan, at, laggards, follows_recovery }) = proposal else {
+            return Poll::Ready(None);
+        };
         let reason = match names(laggards.iter().map(|&place| &epoch.members[place].process)).as_str() {
+            "" if *follows_recovery => {
+                "the heirs of the lost neurons have caught up, and another plan is quicker".into()
+            }
             "" => "the measured costs called for a new plan".into(),
             laggards => format!("{laggards} held the others up"),
         };
@@ -428,7 +433,7 @@ impl Leader {
             Some(members) => Some(
                 PlannedChange::new(&members, plan.clone(), reason)
                     .not_before(*at)
-                    .urgent(!laggards.is_empty()),
+                    .urgent(!laggards.is_empty() || *follows_recovery),
             ),
             // The proposal counts on a machine that stood by and has gone since.
             None if is_settled && selection.chosen.len() >= view.settings.min_machines => {

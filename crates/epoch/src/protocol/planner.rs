@@ -146,7 +146,9 @@ impl<'a> Planner<'a> {
         let (reached, until) = (recovery.reached, epoch.until);
         if self.open.is_none() && self.followed_recovery < epoch.number && reached < until && !plan.is_paged {
             self.followed_recovery = epoch.number;
-            self.ask(Some(epoch), || Some(Question::AfterRecovery { plan: plan.clone(), reached, until }));
+            self.ask(Some(epoch), || {
+                Some(Question::AfterRecovery { plan: plan.clone(), left: until - reached })
+            });
         }
     }
 

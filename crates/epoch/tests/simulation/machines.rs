@@ -240,7 +240,10 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
     let (clock, sleeper) = (world.clone(), machine.clone());
     let host = Host {
         process: machine.process.clone(),
-        capacity: ranvier_plan::Machine::new(machine.ranks, 1, 4, machine.most_neurons as u64 * NEURON_BYTES),
+        capacity: ranvier_plan::Machine {
+            speed: world.machine_speed.get(),
+            ..ranvier_plan::Machine::new(machine.ranks, 1, 4, machine.most_neurons as u64 * NEURON_BYTES)
+        },
         launched: Instant::now(),
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],
@@ -382,7 +385,12 @@ impl LocalRanks for Ranks {
     fn survey(&self) -> Arc<dyn Survey> {
         let (network, machines_needed) =
             (self.world.experiment.network.clone(), self.world.physics.machines_for_memory);
-        Arc::new(NeuronMemory { network, machines_needed, panics: self.world.planning_panics.clone() })
+        Arc::new(NeuronMemory {
+            network,
+            machines_needed,
+            latency: self.world.latency.get(),
+            panics: self.world.planning_panics.clone(),
+        })
     }
 
     /// Whenever the work has something to do, that takes the world's `planning_time`.
@@ -412,10 +420,15 @@ const NEURON_BYTES: u64 = 1 << 20;
 struct NeuronMemory {
     network: Arc<Network>,
     machines_needed: usize,
+    latency: Option<Duration>,
     panics: Arc<AtomicU32>,
 }
 
-impl Survey for NeuronMemory {}
+impl Survey for NeuronMemory {
+    fn latency(&self, _: &[ranvier_epoch::Listeners]) -> Option<Duration> {
+        self.latency
+    }
+}
 
 impl Memory for NeuronMemory {
     fn holds(&self, plan: &Plan, machine: usize) -> bool {

@@ -9,6 +9,7 @@ mod datagrams;
 mod delays;
 mod detection;
 mod forks;
+mod idle_heirs;
 mod keeping_work;
 mod kept_states;
 mod laggards;

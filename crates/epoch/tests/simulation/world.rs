@@ -94,6 +94,9 @@ pub struct World {
     pub lateness: RefCell<Vec<Duration>>,
     /// A machine that is launched now has memory for no more.
     pub most_neurons_a_machine: Cell<usize>,
+    /// The speed that a machine which is launched now tells the planner of, and the latency that it finds. Neither is simulated.
+    pub machine_speed: Cell<f64>,
+    pub latency: Cell<Option<Duration>>,
     /// How long it takes to make a plan, and to look for a better one.
     pub planning_time: Cell<Duration>,
     /// How many of the next attempts at a plan panic.
@@ -191,6 +194,8 @@ impl World {
             hint_faults,
             lateness: RefCell::default(),
             most_neurons_a_machine: Cell::new(1024),
+            machine_speed: Cell::new(1.0),
+            latency: Cell::default(),
             planning_time: Cell::default(),
             planning_panics: Arc::default(),
             dead_end: Cell::default(),

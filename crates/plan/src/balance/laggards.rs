@@ -98,7 +98,7 @@ impl Balancer<'_> {
         let is_due = saving.total_s >= self.price_s(present, &laggards, moves * move_s)
             && saving.each_step_s * self.rest.len() as f64 >= REPAYMENT / 2.0 * move_s;
         laggards.iter().for_each(|&it| probation::begin(&mut plan.machines[it], saving.total_s + move_s));
-        is_due.then_some(ProposedPlan { plan, at: window.steps.end, laggards })
+        is_due.then_some(ProposedPlan { plan, at: window.steps.end, laggards, follows_recovery: false })
     }
 
     /// What relieving the `laggards` must have saved, if the move takes `move_s`. Each such move raises the price of the next, so

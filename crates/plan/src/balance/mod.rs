@@ -65,12 +65,14 @@ pub struct ProposedPlan {
     pub at: Step,
     /// The places of the machines that give up all their neurons because they have held the others up.
     pub laggards: Vec<usize>,
+    /// Whether it is the [plan after a recovery](Balancer::plan_after_recovery).
+    pub follows_recovery: bool,
 }
 
 impl ProposedPlan {
     /// One that is not made for any laggards.
     pub fn new(plan: Plan, at: Step) -> Self {
-        Self { plan, at, laggards: Vec::new() }
+        Self { plan, at, laggards: Vec::new(), follows_recovery: false }
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::RunForecaster;
 use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
-use crate::{Memory, Options, Placement, Plan};
+use crate::{Delays, Memory, Options, Placement, Plan};
 
 impl RunForecaster<'_> {
     /// The quickest such plan that fits, if the lost neurons have to catch up by so many `steps_behind`.
@@ -52,8 +52,12 @@ impl RunForecaster<'_> {
         let loads_s = self.loads_s();
         let is_quick = |&machine: &usize| is_heir(machine);
         let mut least_loaded = Vec::from_iter((0..mean.machines.len()).filter(is_quick));
+        let usual = Delays::usual(mean.machines);
+        let lateness_s =
+            |machine: usize| mean.machines[machine].delays.or(usual).map_or(0.0, |it| it.lateness_s());
         least_loaded.sort_by(|&a, &b| {
-            loads_s[a].total_cmp(&loads_s[b]).then(mean.power(b).total_cmp(&mean.power(a)))
+            let by_power = mean.power(b).total_cmp(&mean.power(a));
+            loads_s[a].total_cmp(&loads_s[b]).then(by_power).then(lateness_s(a).total_cmp(&lateness_s(b)))
         });
         let idle = least_loaded.iter().take_while(|&&machine| loads_s[machine] == 0.0).count();
         let counts = (0..=least_loaded.len().max(1).ilog2())
