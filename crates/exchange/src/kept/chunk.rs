@@ -166,6 +166,16 @@ pub(super) fn whole_through(chunks: &[Chunk], neurons: i64, start: Step) -> Step
     first_gap.map_or(start, |(step, _)| step)
 }
 
+/// About the most that some `chunks` have of any stretch of so many `steps`, wherever they are kept.
+pub(super) fn most_bytes_within(chunks: &[Chunk], steps: Step) -> usize {
+    let mut sums = BTreeMap::<Step, usize>::new();
+    for chunk in chunks {
+        let (in_memory, spilled) = chunk.encoded.lengths();
+        *sums.entry(chunk.through / steps).or_default() += in_memory + spilled;
+    }
+    sums.into_values().max().unwrap_or(0)
+}
+
 /// Reads chunks in the order of time, and decodes only those that it has reached.
 #[derive(Clone, Default)]
 pub(super) struct Playback {

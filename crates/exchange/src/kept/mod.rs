@@ -32,15 +32,21 @@ use ranvier_plan::{has_neuron, neurons_among, neurons_without};
 use serde::{Deserialize, Serialize};
 
 pub use self::chunk::{Chunk, Fired};
-use self::chunk::{Playback, count, whole_through};
+use self::chunk::{Playback, count, most_bytes_within, whole_through};
 use self::encoded::Encoded;
-use crate::Exchange;
+use crate::{Exchange, LONGEST_LEAD};
 
 /// A chunk ends early if it has so many spikes.
 const CHUNK_SPIKES: usize = 1 << 15;
 
 /// Temporary files take at most so many times the room in memory. They only have to last until the next commit.
 const MOST_SPILLED: usize = 16;
+
+/// A replay goes on by a lead for each round of messages, so on a slow network it would mostly wait. If its spikes are few, they
+/// are therefore published up to so many steps further ahead...
+const MOST_FURTHER_STEPS: Step = 7 * LONGEST_LEAD;
+/// ...as long as they take, encoded, at most one part in this many of what a rank may send within a lead.
+const FURTHER_BYTES_DIVISOR: usize = 32;
 
 /// Neurons have fired other spikes than the first time that these steps were taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +104,8 @@ pub struct KeptSpikes {
     /// The chunks have the spikes of all of the rank's neurons through this step.
     known: Step,
     published: Step,
+    /// Known spikes are published so many steps beyond the lead.
+    further_steps: Step,
     to_publish: Playback,
     to_feed: Playback,
     /// Of the steps that are being taken: the known spikes of the engine's neurons.
@@ -244,6 +252,8 @@ impl KeptSpikes {
         let mut own = Vec::from_iter(mem::take(&mut self.own).into_iter().filter_map(trimmed));
         own.push(Chunk::new(neurons.into(), (start, start), in_flight));
         let playback = Playback::new(own.clone());
+        let further_bytes = exchange.pace().most_bytes() / FURTHER_BYTES_DIVISOR;
+        let further_leads = further_bytes / most_bytes_within(&own, LONGEST_LEAD).max(1);
         *self = Self {
             most_bytes,
             whole_from: start,
@@ -253,6 +263,8 @@ impl KeptSpikes {
             waiting: waiting.iter().map(|&(step, _)| step).collect(),
             known,
             published: start,
+            further_steps: LONGEST_LEAD
+                * further_leads.min((MOST_FURTHER_STEPS / LONGEST_LEAD) as usize) as Step,
             to_publish: playback.clone(),
             to_feed: playback,
             ..self.emptied()
@@ -263,10 +275,11 @@ impl KeptSpikes {
         own.into_iter().for_each(|chunk| self.keep(chunk, exchange));
     }
 
-    /// Publishes known spikes up to a lead ahead of the engine. Says whether there were any steps to publish.
+    /// Publishes known spikes ahead of the engine, as far as they may wait in slower ranks. Says whether there were any steps to publish.
     pub fn publish_ahead(&mut self, exchange: &mut Exchange) -> bool {
         let pace = exchange.pace();
-        let through = self.known.min(self.step.saturating_add(pace.shortest_lead())).min(pace.limit());
+        let within_lead = self.step.saturating_add(pace.shortest_lead()).min(pace.limit());
+        let through = within_lead.saturating_add(self.further_steps).min(self.known);
         if through <= self.published {
             return false;
         }
@@ -411,7 +424,7 @@ impl KeptSpikes {
         self.bytes += chunk.bytes();
         self.own.push(chunk);
         // A rank that is two leads beyond a handover knows that all have begun, and have long sent their copies anew.
-        if self.bytes > self.most_bytes || self.step - exchange.start() > 2 * crate::LONGEST_LEAD {
+        if self.bytes > self.most_bytes || self.step - exchange.start() > 2 * LONGEST_LEAD {
             self.drop_earlier_copies();
         }
         while self.bytes > self.most_bytes

@@ -38,6 +38,10 @@ impl Lead {
         self.steps
     }
 
+    pub fn most_bytes(&self) -> usize {
+        self.most_bytes
+    }
+
     pub fn spend(&mut self, time: Duration, bytes: usize) {
         self.measured.time += time;
         self.measured.bytes += bytes;

@@ -141,6 +141,11 @@ impl Pace {
         (self.step >= self.limit()).then_some(slowest.rank)
     }
 
+    /// How much the rank may send within a lead.
+    pub(crate) fn most_bytes(&self) -> usize {
+        self.lead.most_bytes()
+    }
+
     pub(crate) fn has_neighbour(&self, rank: Rank) -> bool {
         self.neighbours.iter().any(|it| it.rank == rank)
     }
