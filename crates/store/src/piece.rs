@@ -12,8 +12,8 @@ use crate::part::{RecordedEvent, Section, SectionKind};
 use crate::{Activity, Coverage, EditSummary, Input, StretchCounts};
 
 /// The most state in one section. A resuming machine fetches whole sections, so this bounds what it reads beyond its
-/// own neurons. Smaller sections have shorter columns, which narrow less: see `journal/narrow-doubles.md`.
-pub const STATE_SECTION_BYTES: usize = 1 << 20;
+/// own neurons.
+pub const STATE_SECTION_BYTES: usize = 256 << 10;
 
 /// Some of what one rank produces in one window.
 #[derive(Clone, Debug, Default, PartialEq)]
