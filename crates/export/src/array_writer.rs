@@ -28,11 +28,7 @@ impl<T: Copy + Send + Sync> ArrayWriter<T> {
     }
 
     /// Appends something for each item of the `chunks`. `place` says what, and to which array.
-    pub fn extend<'a, I: Sync + 'a>(
-        &mut self,
-        chunks: impl IntoIterator<Item = &'a [I]>,
-        place: impl Fn(&I) -> (usize, T) + Send + Sync,
-    ) {
+    pub fn extend<I: Sync>(&mut self, chunks: &[Vec<I>], place: impl Fn(&I) -> (usize, T) + Send + Sync) {
         let by_array = self.workers.partition(chunks, self.arrays.len(), place);
         self.waiting += by_array.iter().flatten().map(Vec::len).sum::<usize>();
         let tasks = self.arrays.iter_mut().zip(by_array).filter(|(_, pieces)| !pieces.is_empty());

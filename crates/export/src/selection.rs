@@ -5,7 +5,7 @@ use std::ops::Range;
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
 use ranvier_statistics::SignalSeries;
 use ranvier_store::{
-    Batch, Commit, EpochRecord, History, LogSummary, ModelChange, PopulationInfo, Query, Reader,
+    Commit, EpochRecord, History, LogSummary, ModelChange, Pieces, PopulationInfo, Query, Reader,
     RecordedEvent, Store, StoreError,
 };
 use serde_json::{Value, json};
@@ -164,8 +164,8 @@ impl Selection {
                 continue;
             }
             let mut reader = self.read::<Spike>(common);
-            while let Some(batch) = next_batch(&mut reader).await? {
-                batch.events.iter().for_each(|spike| counts[self.population_of(spike.neuron)] += 1);
+            while let Some(batch) = next_pieces(&mut reader).await? {
+                batch.events.iter().flatten().for_each(|spike| counts[self.population_of(spike.neuron)] += 1);
             }
         }
         Ok(counts)
@@ -208,9 +208,9 @@ impl Selection {
 }
 
 /// A reader's next events. It decodes millions without a wait, so this yields first, and a signal can end the export.
-pub(crate) async fn next_batch<E: RecordedEvent>(
+pub(crate) async fn next_pieces<E: RecordedEvent>(
     reader: &mut Reader<E>,
-) -> Result<Option<Batch<E>>, StoreError> {
+) -> Result<Option<Pieces<E>>, StoreError> {
     tokio::task::yield_now().await;
-    reader.next_batch().await
+    reader.next_pieces().await
 }

@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::array_writer::ArrayWriter;
 use crate::coordinates::Coordinates;
-use crate::selection::next_batch;
+use crate::selection::next_pieces;
 use crate::{AtomicFile, Result, Selection, hdf5};
 
 const SORTINGS: [&str; 3] = ["none", "by_id", "by_time"];
@@ -46,10 +46,8 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
     let mut reader = selection.read::<Spike>(selection.span());
     let mut writer = ArrayWriter::new(counts.iter().copied(), reader.workers().clone());
     let header = selection.log().header();
-    while let Some(batch) = next_batch(&mut reader).await? {
-        writer.extend(reader.workers().chunks(&batch.events), |&spike| {
-            (header.population_of(spike.neuron), spike)
-        });
+    while let Some(batch) = next_pieces(&mut reader).await? {
+        writer.extend(&batch.events, |&spike| (header.population_of(spike.neuron), spike));
         writer.flush_if_full(write)?;
     }
     writer.finish(write)?;

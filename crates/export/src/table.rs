@@ -1,6 +1,6 @@
 //! One Parquet table, in the order of `ranvier spikes`: of the spikes, or of the samples of one variable.
 
-use std::{fs::File, sync::Arc};
+use std::{fs::File, ops::Range, sync::Arc};
 
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int32Type};
@@ -15,7 +15,7 @@ use ranvier_store::{Reader, RecordedEvent, RunHeader};
 use serde_json::Value;
 
 use crate::coordinates::Coordinates;
-use crate::selection::next_batch;
+use crate::selection::next_pieces;
 use crate::{AtomicFile, Result, Selection};
 
 const COLUMNS: &str = "
@@ -67,21 +67,39 @@ async fn write<E: RecordedEvent>(
         (SchemaDescriptor::new(Arc::clone(&schema)), Arc::new(properties(provenance, 2)));
     let mut file = SerializedFileWriter::new(output.file(), schema, Arc::clone(&properties))?;
     let encoder = GroupEncoder { header: selection.log().header(), coordinates, columns, properties, value };
-    let (mut events, workers, mut has_more) = (Vec::new(), reader.workers().clone(), true);
+    let (mut waiting, mut rows, workers, mut has_more) = (Vec::new(), 0, reader.workers().clone(), true);
     while has_more {
-        let batch = next_batch(&mut reader).await?;
+        let batch = next_pieces(&mut reader).await?;
         has_more = batch.is_some();
-        batch.into_iter().for_each(|batch| events.extend(batch.events));
+        for piece in batch.into_iter().flat_map(|batch| batch.events).filter(|piece| !piece.is_empty()) {
+            rows += piece.len();
+            waiting.push(piece);
+        }
         let round = GROUP_ROWS * workers.count();
-        let ready = if has_more { events.len() / round * round } else { events.len() };
-        for chunks in workers.map(events[..ready].chunks(GROUP_ROWS), |rows| encoder.encode(rows)) {
+        let ready = if has_more { rows / round * round } else { rows };
+        if ready == 0 {
+            continue;
+        }
+        let groups = (0..ready).step_by(GROUP_ROWS).map(|first| first..ready.min(first + GROUP_ROWS));
+        for chunks in workers.map(groups, |group| encoder.encode(&gathered(&waiting, group))) {
             let mut group = file.next_row_group()?;
             chunks?.into_iter().try_for_each(|chunk| chunk.append_to(&mut group))?;
             group.close()?;
         }
-        events.drain(..ready);
+        (waiting, rows) = (vec![gathered(&waiting, ready..rows)], rows - ready);
     }
     Ok(file.close()?.file_metadata().num_rows() as u64)
+}
+
+/// Some `rows` of the `pieces`, which follow each other.
+fn gathered<E: Copy>(pieces: &[Vec<E>], rows: Range<usize>) -> Vec<E> {
+    let (mut events, mut skipped) = (Vec::with_capacity(rows.len()), 0);
+    for piece in pieces {
+        let within = |row: usize| row.saturating_sub(skipped).min(piece.len());
+        events.extend(&piece[within(rows.start)..within(rows.end)]);
+        skipped += piece.len();
+    }
+    events
 }
 
 /// For a table that is sorted by so many of its first columns.

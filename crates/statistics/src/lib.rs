@@ -113,7 +113,7 @@ impl Statistics {
         let neurons = Some(groups.iter().flat_map(|group| group.neurons.clone()).collect());
         let query = Query { steps: span.start + 1..=span.end, neurons, follow: false };
         let mut reader = store.read::<Spike>(log.clone(), &query);
-        while let Some(batch) = reader.next_batch().await? {
+        while let Some(batch) = reader.next_pieces().await? {
             sums.add(&batch.events, reader.workers());
             // Decoding never yields by itself, so it could not be interrupted otherwise.
             tokio::task::yield_now().await;
@@ -182,8 +182,8 @@ impl Accumulator {
     }
 
     /// Spikes have to come in the order of their steps.
-    fn add(&mut self, spikes: &[Spike], workers: &Workers) {
-        let mut located = workers.map(workers.chunks(spikes), |chunk| self.locate(chunk));
+    fn add(&mut self, spikes: &[Vec<Spike>], workers: &Workers) {
+        let mut located = workers.map(spikes, |chunk| self.locate(chunk));
         for Located { counts, sampled, .. } in &mut located {
             for (bin, group, spikes) in counts.drain(..) {
                 self.welch.advance_to(bin);
@@ -194,7 +194,7 @@ impl Accumulator {
                 self.coincidences.add(row as usize);
             }
         }
-        let (chunks, bins) = (located.iter().map(|it| &it.trains[..]), self.fano_bins);
+        let (chunks, bins) = (&Vec::from_iter(located.into_iter().map(|it| it.trains)), self.fano_bins);
         let row_of = |&(train, step): &(u32, Step)| (train as usize, step);
         workers.update_rows(&mut self.trains, chunks, row_of, |train, step| {
             train.add(step, bins.start_of(step))

@@ -66,7 +66,7 @@ pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput, STATE_SECTION_BYTES};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
-pub use reader::{Batch, Query, Reader, SpikeSpread};
+pub use reader::{Batch, Pieces, Query, Reader, SpikeSpread};
 pub use repair::StateRepair;
 pub use runs::{Consent, Kept, RetiredRun, Runs};
 pub use share::{PART_BYTES, ShareBuilder};

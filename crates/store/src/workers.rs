@@ -50,21 +50,16 @@ impl Workers {
     ) -> Vec<U> {
         let tasks = Vec::from_iter(tasks);
         match self.pool.as_ref().filter(|_| tasks.len() > 1) {
-            Some(pool) => pool.install(|| tasks.into_par_iter().map(work).collect()),
+            Some(pool) => pool.install(|| tasks.into_par_iter().with_max_len(1).map(work).collect()),
             None => tasks.into_iter().map(work).collect(),
         }
     }
 
-    /// Cuts `items` into a chunk for each thread.
-    pub fn chunks<'a, T>(&self, items: &'a [T]) -> std::slice::Chunks<'a, T> {
-        items.chunks(items.len().div_ceil(self.count()).max(1))
-    }
-
     /// Sorts the items of all `chunks` into so many `buckets`, keeping their order. `place` gives an item's bucket, and what
     /// goes there. Each bucket of the result is in pieces.
-    pub fn partition<'a, T: Sync + 'a, U: Send>(
+    pub fn partition<T: Sync, U: Send>(
         &self,
-        chunks: impl IntoIterator<Item = &'a [T]>,
+        chunks: &[Vec<T>],
         buckets: usize,
         place: impl Fn(&T) -> (usize, U) + Send + Sync,
     ) -> Vec<Vec<Vec<U>>> {
@@ -80,10 +75,10 @@ impl Workers {
 
     /// Calls `update` with a row of the `table` for each item of the `chunks`. `row_of` gives an item's row, and the value to
     /// update it with. Each row gets its updates in order. Their results come in pieces, by ranges of rows.
-    pub fn update_rows<'a, T: Sync + 'a, R: Send, V: Copy + Send, U: Send>(
+    pub fn update_rows<T: Sync, R: Send, V: Copy + Send, U: Send>(
         &self,
         table: &mut [R],
-        chunks: impl IntoIterator<Item = &'a [T]>,
+        chunks: &[Vec<T>],
         row_of: impl Fn(&T) -> (usize, V) + Send + Sync,
         update: impl Fn(&mut R, V) -> U + Send + Sync,
     ) -> Vec<Vec<U>> {
@@ -119,7 +114,7 @@ mod tests {
             let (workers, items) = (Workers::new(threads), Vec::from_iter(rows.into_iter().zip(0..)));
             let mut table = vec![Vec::new(); 70];
             let push = |row: &mut Vec<u32>, nth| (row.push(nth), nth).1;
-            let mut results = workers.update_rows(&mut table, workers.chunks(&items), |&it| it, push).concat();
+            let mut results = workers.update_rows(&mut table, &Vec::from_iter(items.chunks(50).map(<[_]>::to_vec)), |&it| it, push).concat();
             for (row, got) in table.into_iter().enumerate() {
                 prop_assert_eq!(got, Vec::from_iter(items.iter().filter(|it| it.0 == row).map(|it| it.1)));
             }

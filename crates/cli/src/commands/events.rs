@@ -104,9 +104,9 @@ async fn print<E: RecordedEvent>(
     let mut csv = Csv::new(columns)?;
     csv.flush()?;
     loop {
-        while let Some(batch) = with_retries(query.follow, async || reader.next_batch().await).await? {
-            let texts = reader.workers().map(reader.workers().chunks(&batch.events), |events| {
-                let mut text = Vec::with_capacity(2 * size_of_val(events));
+        while let Some(batch) = with_retries(query.follow, async || reader.next_pieces().await).await? {
+            let texts = reader.workers().map(batch.events, |events| {
+                let mut text = Vec::with_capacity(2 * size_of_val(&events[..]));
                 events.iter().try_for_each(|&event| row(&mut text, event)).map(|()| text)
             });
             texts.into_iter().try_for_each(|text| csv.rows(&text?))?;

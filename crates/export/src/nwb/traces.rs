@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::declare;
 use crate::array_writer::ArrayWriter;
-use crate::selection::next_batch;
+use crate::selection::next_pieces;
 use crate::{Result, Selection, hdf5};
 
 /// NWB wants SI units, and the factor that turns the numbers into them. These have a name.
@@ -64,8 +64,8 @@ async fn write_variable(
     };
     let mut reader = selection.read::<Sample>(selection.span()).of_variable(variable, number);
     let mut writer = ArrayWriter::new(lengths, reader.workers().clone());
-    while let Some(batch) = next_batch(&mut reader).await? {
-        writer.extend([&batch.events[..]], |sample| (selection.population_of(sample.neuron), sample.value));
+    while let Some(batch) = next_pieces(&mut reader).await? {
+        writer.extend(&batch.events, |sample| (selection.population_of(sample.neuron), sample.value));
         writer.flush_if_full(write)?;
     }
     writer.finish(write)

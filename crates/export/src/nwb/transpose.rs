@@ -53,13 +53,13 @@ impl Transpose {
     /// `row_of` gives the row and the step of each of the `spikes`.
     pub fn extend<S: Sync>(
         &mut self,
-        spikes: &[S],
+        spikes: &[Vec<S>],
         row_of: impl Fn(&S) -> (usize, Step) + Send + Sync,
     ) -> Result<()> {
         let (workers, slab_spikes) = (&self.workers, self.slabs.slab_spikes);
         let take_place = |next: &mut u64, step| (std::mem::replace(next, *next + 1), step);
-        let placed = workers.update_rows(&mut self.places, workers.chunks(spikes), row_of, take_place);
-        self.writer.extend(placed.iter().map(Vec::as_slice), |&(place, step)| {
+        let placed = workers.update_rows(&mut self.places, spikes, row_of, take_place);
+        self.writer.extend(&placed, |&(place, step)| {
             ((place / slab_spikes) as usize, [(place % slab_spikes) as u32, step])
         });
         self.writer.flush_if_full(|slab, offset, entries| self.slabs.write(slab, offset, entries))
@@ -127,7 +127,7 @@ mod tests {
             let count = |keep: &dyn Fn(usize) -> bool| rows.iter().filter(|&&row| keep(row)).count() as u64;
             let counts = (0..20).map(|wanted| count(&|row| row == wanted)).collect();
             let mut transpose = Transpose::new(counts, slab_spikes, tempfile::tempfile()?, Workers::new(threads));
-            transpose.extend(&spikes, |&spike| spike)?;
+            transpose.extend(&Vec::from_iter(spikes.chunks(40).map(<[_]>::to_vec)), |&spike| spike)?;
             let mut steps = Vec::new();
             let ends = block_on(transpose.finish(|offset, slab| {
                 assert_eq!(offset, steps.len() as u64);

@@ -8,7 +8,7 @@ use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
 use super::transpose::Transpose;
 use super::{declare, identity};
 use crate::coordinates::Coordinates;
-use crate::selection::next_batch;
+use crate::selection::next_pieces;
 use crate::{Result, Selection, hdf5};
 
 /// So many spikes are put in order at a time.
@@ -32,14 +32,14 @@ pub async fn write(selection: &Selection, table: &H5Group, scratch: File) -> Res
     let mut counts = vec![0; rows.count as usize];
     let mut reader = selection.read::<Spike>(selection.span());
     let workers = reader.workers().clone();
-    while let Some(batch) = next_batch(&mut reader).await? {
+    while let Some(batch) = next_pieces(&mut reader).await? {
         let row_of = |spike: &Spike| (rows.of_spike(spike), ());
-        workers.update_rows(&mut counts, workers.chunks(&batch.events), row_of, |count, ()| *count += 1);
+        workers.update_rows(&mut counts, &batch.events, row_of, |count, ()| *count += 1);
     }
 
     let mut transpose = Transpose::new(counts, SLAB_SPIKES, scratch, workers.clone());
     reader = selection.read::<Spike>(selection.span()).with_workers(workers);
-    while let Some(batch) = next_batch(&mut reader).await? {
+    while let Some(batch) = next_pieces(&mut reader).await? {
         transpose.extend(&batch.events, |spike| (rows.of_spike(spike), spike.step))?;
     }
 

@@ -28,6 +28,9 @@ pub struct Batch<E> {
     pub through: Step,
 }
 
+/// A [`Batch`] as the threads of a reader have made it: its events are in pieces of whole steps, about one for each thread.
+pub type Pieces<E> = Batch<Vec<E>>;
+
 pub struct Merge<E> {
     pub parts: Parts,
     /// The last step that is wanted.
@@ -174,7 +177,7 @@ impl<E: RecordedEvent> Merge<E> {
         enough: usize,
         filter: &SectionFilter,
         workers: &Workers,
-    ) -> Result<Batch<E>> {
+    ) -> Result<Pieces<E>> {
         let (fetched, enough) = (self.complete_through(), enough as u64);
         let first = self.cursors.iter().filter_map(Cursor::first_step).min().map(|it| it.max(after + 1));
         let Some(first) = first.filter(|&first| first <= fetched) else {
@@ -202,12 +205,14 @@ impl<E: RecordedEvent> Merge<E> {
         let pieces = workers
             .map(pieces, |steps| merged(&Vec::from_iter(due.iter().map(|it| it.decoded_in(&steps))), &steps));
         for cursor in due {
-            // The room goes too, or a burst that moves from section to section would leave each of them large.
-            cursor.decoded = cursor.decoded[cursor.decoded_in(&(first..=through)).len()..].to_vec();
+            let held = cursor.decoded.len();
+            cursor.decoded.drain(..cursor.decoded_in(&(first..=through)).len());
+            // Otherwise a burst that moves from section to section would leave each of them large.
+            cursor.decoded.shrink_to(if cursor.next.is_some() { 2 * held } else { 0 });
         }
-        let events = pieces.concat();
-        self.stride = Some(steps_for(through - first + 1, (events.len() as u64).max(enough / 16)));
-        Ok(Batch { events, through })
+        let events = pieces.iter().map(Vec::len).sum::<usize>() as u64;
+        self.stride = Some(steps_for(through - first + 1, events.max(enough / 16)));
+        Ok(Batch { events: pieces, through })
     }
 
     /// The last step of which no event lies in a part that has yet to be fetched.
@@ -253,6 +258,7 @@ mod tests {
             let (mut all, mut through) = (Vec::new(), after);
             while through < END {
                 let batch = merge.take(through, enough, &filter, &workers).unwrap();
+                let batch = Batch { events: batch.events.concat(), through: batch.through };
                 prop_assert!(batch.through > through && batch.events.iter().all(|it| it.step <= batch.through));
                 // A section may hold what is left of an earlier, larger quota, and finishes the step that fills it.
                 prop_assert!(batch.events.len() <= sections.len() * (enough + LEAST_QUOTA as usize + 40));

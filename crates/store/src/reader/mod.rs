@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use ranvier_model::{NeuronId, Sample, Step};
 
-pub use self::merge::Batch;
 use self::merge::{BYTES_AHEAD, Merge};
+pub use self::merge::{Batch, Pieces};
 pub use self::spread::SpikeSpread;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::log::CommitCursor;
@@ -165,6 +165,12 @@ impl<E: RecordedEvent> Reader<E> {
 
     /// The next events, about 65,000 at most for each of its threads, unless one step has more. `None` at the end.
     pub async fn next_batch(&mut self) -> Result<Option<Batch<E>>> {
+        let joined = |Pieces { events, through }: Pieces<E>| Batch { events: events.concat(), through };
+        Ok(self.next_pieces().await?.map(joined))
+    }
+
+    /// The same, for a caller that goes on with the reader's [threads](Self::workers). It spares one thread a copy of all.
+    pub async fn next_pieces(&mut self) -> Result<Option<Pieces<E>>> {
         while self.windows.front().is_none_or(|window| window.needs_parts(self.through)) {
             if let Some(window) = self.windows.front_mut() {
                 if let Err(error) = window.fetch(&self.store, self.through, &self.filter).await {
