@@ -58,3 +58,8 @@ In both runs the plan gave work to 28 machines, and a working one was destroyed 
 4. The launch takes 3.8 s before anything is computed. That is a sixth of the long target.
 
 `plan` had foretold 195 and 26 s. `--trace` drops the spans of an epoch that ends in a loss, so the second table has only the steps after it.
+
+## After planning by the tail
+
+**The question,** written first. The planner now measures its machines' delays and may leave most of them idle, heirs replay side by side, and a user's rule keeps its traces with its neurons.
+One host plays delays back, but no stolen cores and no store. Do the planner's choices win on real machines too, and what is the longest phase then? It takes the same machines and seeds, with the old build beside the new.
