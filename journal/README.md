@@ -189,6 +189,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 **A lab's many runs**
 
 - [Statistics in one pass, on one thread](streaming-statistics.md)
+- [Reading spikes on all cores](reading-on-all-cores.md)
 - [SONATA circuits mean what PointNet makes of them](sonata-circuits.md)
 - [The JSON Schema is made from the checks' own lists of keys](json-schema.md)
 - [A sweep gives each run one or two threads, and widens the last by resuming them](packing-a-sweep.md)

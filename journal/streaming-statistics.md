@@ -1,7 +1,7 @@
 # Statistics in one pass, on one thread
 
 **Decision.** Rates, CVs, Fano factors, correlations and spectra come from a single pass over the ordinary reader, in a crate of their
-own that the command, the report, sweeps and Python share. A neuron is 32 bytes of integer sums.
+own that the command, the report, sweeps and Python share. A neuron is 32 bytes of integer sums. *The pass [now uses all cores](reading-on-all-cores.md).*
 
 **The problem.** The only way to a CV was `trains()` or `to_neo()`, which hold every spike: 21 s and 20 minutes for ten seconds of halvard-full,
 and several GB.

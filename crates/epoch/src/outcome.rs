@@ -79,8 +79,8 @@ pub enum Event {
 pub struct Standing {
     /// Whether the run has come nearer to its end since the last account, as far as this machine knows.
     pub has_progressed: bool,
-    /// Whether it only takes the steps that a script asks for. Standing still is then no stall of its own.
-    pub awaits_script: bool,
+    /// Whether standing still is no stall of its own: it only takes the steps that a script asks for, or it is a spare.
+    pub may_stand_still: bool,
     /// The state of its protocol, in lines for people.
     pub state: String,
 }

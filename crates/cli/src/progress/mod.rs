@@ -149,8 +149,8 @@ impl RunProgress {
                 }
             }
             Event::Opened(_) => return,
-            Event::Standing(Standing { has_progressed, awaits_script, state }) => {
-                if has_progressed || awaits_script {
+            Event::Standing(Standing { has_progressed, may_stand_still, state }) => {
+                if has_progressed || may_stand_still {
                     watch.note_progress();
                 }
                 return launch.describe(|| state);

@@ -6,7 +6,7 @@ use ranvier_model::Step;
 use tokio::time::Instant;
 
 use super::Protocol;
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Heartbeat, MachineRole};
 use crate::{Event, OPEN_END, Standing};
 
 /// How often a machine gives its account.
@@ -65,9 +65,13 @@ impl Protocol<'_> {
         lines.extend(behind.iter().take(MOST_MACHINES).map(|it| {
             format!("machine {}; its liveness is {:?}", describe(it), known.detector.liveness(it.id()))
         }));
+        // A spare hears only from the leader, which may be a spare too. So it cannot tell whether the others get on.
+        let is_spare =
+            known.stands_by() || known.heartbeat.role == MachineRole::Spare && !self.membership.is_member();
+        let has_no_task = known.settings.until == OPEN_END || is_spare && !known.leads();
         let standing = Standing {
             has_progressed: marks != self.last_account.marks,
-            awaits_script: known.settings.until == OPEN_END && self.stop_deadline.is_none(),
+            may_stand_still: has_no_task && self.stop_deadline.is_none(),
             state: lines.join("\n"),
         };
         self.last_account = LastAccount { given: Instant::now(), marks };

@@ -88,3 +88,16 @@ fn but_not_a_node_of_the_job_that_it_waits_for() {
         assert!(machines[0].has_waited("for machines:") && !others[0].has_waited("for machines"));
     });
 }
+
+#[test]
+fn a_spare_reports_no_stall_during_a_long_window_although_a_worker_would() {
+    scenario(ENDLESS, async |world| {
+        at_work(world, &in_one_window(2)).await;
+        let spare = world.launch(&Settings { spare: true, ..in_one_window(2) });
+        sleep(20 * SECOND).await;
+        for (machine, is_spare) in [(spare, true), (world.machine(0), false), (world.machine(1), false)] {
+            let last = machine.events.take().into_iter().rfind(|event| matches!(event, Event::Standing(_)));
+            assert!(matches!(last, Some(Event::Standing(it)) if it.may_stand_still == is_spare));
+        }
+    });
+}
