@@ -63,3 +63,28 @@ In both runs the plan gave work to 28 machines, and a working one was destroyed 
 
 **The question,** written first. The planner now measures its machines' delays and may leave most of them idle, heirs replay side by side, and a user's rule keeps its traces with its neurons.
 One host plays delays back, but no stolen cores and no store. Do the planner's choices win on real machines too, and what is the longest phase then? It takes the same machines and seeds, with the old build beside the new.
+
+The build had the planning by delays (9bdca804), side-by-side heirs, traces with their neurons (3585b16e) and the first two steps of the plastic path, **but still the old balancer.** It was built without link-time optimisation.
+These were other machines, and noisier: the worst lost 1.4 to 4.6 cores to their hosts. Each run was made once, and it all took 54 core-hours. All digests are those above. **Neither target is met, and the long one got slower.**
+
+| seconds after the launch | large, with a loss at 103 s: half | 90% | last | long, calm: half | 90% | last | long, calm, 3e61681d: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| the first plan is known | 6.5 | 6.5 | 6.5 | 5.9 | 5.9 | 5.9 | 3.5 | 3.5 | 3.5 |
+| the first step, at the median | 10.1 | | | 6.5 | | | 4.0 | | |
+| the next plan is known | 105.6 | 105.6 | 105.7 | 13.7, and 27.7 | | | | | |
+| steps go on | 116.8 | 117.0 | 117.0 | 15.3, and 31.8 | | | | | |
+| the last step | 241.2 | 241.2 | 241.2 | 38.2 | 38.2 | 38.2 | 23.7 | 23.7 | 23.7 |
+| the state is uploaded | 313.3 | 332.9 | 335.3 | 43.5 | 45.3 | 45.8 | 32.7 | 36.6 | 37.2 |
+| **the last commit** | 335.3 | 335.4 | **335.5** | 46.3 | 46.3 | **46.3** | 38.4 | 38.4 | **38.4** |
+| the limit, as above but at this store's 0.55 and 0.43 GB/s | | | 113 | | | 10 | | | 16 |
+| in the last epoch a rank is in its engine; exchanges; waits | | | 32; 9; 58% | | | 28; 5; 65% | | | 54; 10; 35% |
+| one wait: typical, and the slowest 1% | | | 0.25, 4.7 ms | | | 0.75, 14 ms | | | 0.39, 2.9 ms |
+
+The old build did not run the whole large target here. In 40 s from the launch, one after the other, it came to 2,150 ms on 28 machines, and the new one to 2,460 ms on 22.
+
+- **The long run lost 14 s to the balancer.** The measurement left out the machines whose hosts took most, and the first 4 biological seconds went at 1.8 s each. The old balancer then gave those machines work again, in two moves that stood still for 1.6 and 4 s, and a second took 3.2 s afterwards.
+- **Measuring and planning cost 2.4 s,** a tenth of the long target.
+- **The smaller state halved the long run's save,** from 13 s to 7.
+- **In the large run the measurement found nothing to report,** although three working machines lost 1.4 to 1.8 cores each. Their engines took 1.4 times the median, and they ended 27% of all waits.
+  Messages between idle machines do not show what a host takes from a busy one. `plan` foretold 6.5 s a biological second from that store, and the run took 22.
+- The loss cost 14 s, with 4.3 biological seconds to replay. The store was slower than before, and the last save took 94 s.
