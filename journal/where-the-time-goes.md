@@ -82,7 +82,7 @@ These were other machines, and noisier: the worst lost 1.4 to 4.6 cores to their
 
 The old build did not run the whole large target here. In 40 s from the launch, one after the other, it came to 2,150 ms on 28 machines, and the new one to 2,460 ms on 22.
 
-- **The long run lost 14 s to the balancer.** The measurement left out the machines whose hosts took most, and the first 4 biological seconds went at 1.8 s each. The old balancer then gave those machines work again, in two moves that stood still for 1.6 and 4 s, and a second took 3.2 s afterwards.
+- **The long run lost about 14 s to the balancer,** if its first pace would have held. The measurement left out the machines whose hosts took most, and the first 4 biological seconds went at 1.8 s each. The old balancer then gave those machines work again, in two moves that stood still for 1.6 and 4 s, and a second took 3.2 s afterwards.
 - **Measuring and planning cost 2.4 s,** a tenth of the long target.
 - **The smaller state halved the long run's save,** from 13 s to 7.
 - **In the large run the measurement found nothing to report,** although three working machines lost 1.4 to 1.8 cores each. Their engines took 1.4 times the median, and they ended 27% of all waits.
