@@ -10,6 +10,7 @@ turns.
 
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -63,6 +64,8 @@ def main() -> None:
         for _ in range(args.repeats):
             with tempfile.TemporaryDirectory() as folder:
                 script = args.folder.absolute() / f"{name}.py"
+                for style in script.parent.glob("*.mplstyle"):
+                    shutil.copy(style, folder)
                 rounds.append([wall_s(script, MODES[it], cores, folder) for it in args.modes])
         times = (" ".join(f"{it:.1f}" for it in own) for own in zip(*rounds, strict=True))
         print(name, *times, sep=" | ", flush=True)
