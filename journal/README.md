@@ -169,6 +169,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [All that a script gives after its last step is stored](after-the-last-step.md)
 - [A machine says that it was stopped, and a long wait says what it is for](stops-and-stalls.md)
 - [The PyNN backend](pynn-backend.md)
+- [Brian's own statements run in the engine, with its step cut before the synapses](brian-device.md)
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
 - [No known difference from NEST is silent](differences-from-nest.md)

@@ -51,8 +51,9 @@ def assert_same(ours: Values, brians: Values) -> None:
             np.testing.assert_array_equal(ours[name], expected, name, strict=True)
         else:
             assert ours[name].shape == expected.shape, name
-            largest = np.abs(expected).max(initial=0)
-            np.testing.assert_allclose(ours[name], expected, rtol=0, atol=1e-8 * largest, err_msg=name)
+            # The engine sets what has decayed below 1e-50 to 0.
+            tolerance = max(1e-8 * np.abs(expected).max(initial=0), 1e-50)
+            np.testing.assert_allclose(ours[name], expected, rtol=0, atol=tolerance, err_msg=name)
 
 
 def assert_as_in_brian(text: str, **options: Any) -> Values:
