@@ -50,8 +50,9 @@ def is_tried(script: Path) -> bool:
 
 def beginning_of(script: Path, device: str, folder: Path) -> Any:
     environment = os.environ | {"MPLBACKEND": "Agg", "PYTHONPATH": str(Path(__file__).parents[2])}
+    environment |= {"OMP_NUM_THREADS": "1", "TMPDIR": str(folder)}
     command = [sys.executable, "-m", "tests.brian.example", device, str(script), "result"]
-    subprocess.run(command, cwd=folder, env=environment | {"OMP_NUM_THREADS": "1"}, check=True)
+    subprocess.run(command, cwd=folder, env=environment, check=True)
     return pickle.loads((folder / "result").read_bytes())
 
 

@@ -38,6 +38,12 @@ CONNECTED = "; S.connect()"
         ("M = StateMonitor(G, 'v', True, dt=0.123*ms)", "whole multiple"),
         ("M = SpikeMonitor(G, when='start')", "before the threshold"),
         ("f = check_units(a=1, result=1)(lambda a: a); G.run_regularly('x = f(v)')", "written in Python"),
+        ("set_device('runtime'); H = NeuronGroup(1, ''); set_device('ranvier')", "another device"),
+        (
+            "S = Synapses(G, G, 'w : 1', on_pre='w += 1', on_post='w *= 2'); S.connect(); "
+            "M = StateMonitor(S, 'w', True, when='synapses')",
+            "between other synapses",
+        ),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),
         ("set_device('ranvier', start_from='elsewhere')", "store and restore"),

@@ -171,6 +171,30 @@ B = Synapses(G, G, {STDP}, delay=1*ms); B.connect("abs(i - j) == 300"); B.w = 0.
 run(5*ms); B.active = True; run(5*ms)""")
 
 
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "run(0*ms); run(3*ms); run(0*ms); run(2*ms)",
+        "run(3*ms); defaultclock.dt = 0.05*ms; run(2*ms); defaultclock.dt = 0.5*ms; run(4*ms)",
+        "run(3*ms); G.active = False; run(2*ms); G.active = True; S.post.active = False; run(3*ms)",
+        "G.active = S.active = M.active = False; run(2*ms)",
+        "S.post.when = 'end'; run(9*ms)",
+        "X = StateMonitor(S, ['a', 'v_post'], [7, 1], dt=0.3*ms); run(9*ms); X.record_single_timestep()",
+        "X = StateMonitor(S, ['a', 'lastupdate'], [7, 1], dt=0.3*ms, when='end'); run(9*ms)",
+        "S.run_regularly('w = w/2 + a + 0.001*v_post', dt=2*ms, when='end'); run(9*ms)",
+        "run(4*ms); S.connect(i=[1, 2], j=[5, 5]); S.w = 0.3; run(5*ms)",
+        "E = Synapses(G, G, 'w : 1', on_pre='v += w; w *= 2'); E.connect(False); run(2*ms)",
+        "B = Synapses(G, G, on_pre={'up': 'x += 1', 'down': 'x -= 1'}, on_post='v_pre -= 0.1', "
+        "delay={'down': ms, 'post': 0.4*ms}); B.connect(j='(3*i) % 1000'); run(4*ms); run(4*ms)",
+    ],
+)
+def test_a_rarer_way_to_run_gives_what_brian_gives(lines: str) -> None:
+    assert_as_in_brian(f"""{LARGE}
+S = Synapses(G, G, {STDP}); S.connect(j="(7*i) % 1000"); S.w = 0.01
+W = StateMonitor(S, "w", [999, 3])
+{lines}""")
+
+
 def test_an_operation_can_use_arrays_that_it_took_before_the_run() -> None:
     assert_as_in_brian(f"""{LARGE}
 S = Synapses(G, G, {STDP}); S.connect(j="N_post - 1 - i")

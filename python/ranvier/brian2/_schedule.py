@@ -72,7 +72,7 @@ class Schedule:
         self.first, self.end = self._step_at(start_s), self._step_at(end_s)
         active = [it for it in objects if it.active and (_is_scripted(it) or _has_code(it))]
         self.scripted = [it for it in active if _is_scripted(it)]
-        if all(self._can_be_traced(it) for it in self.scripted):
+        if all(self._can_be_traced(it, active) for it in self.scripted):
             self.traced, self.scripted = self.scripted, []
         else:
             self.traced = []
@@ -129,11 +129,13 @@ class Schedule:
         nearest = round(seconds / self.dt)
         return nearest if abs(nearest - seconds / self.dt) <= 1e-4 else math.ceil(seconds / self.dt)
 
-    def _can_be_traced(self, it: Any) -> bool:
+    def _can_be_traced(self, it: Any, active: list[Any]) -> bool:
         """Tell whether an object is a monitor of synapses whose samples the engine had better take."""
+        place = [other.name for other in active].index(it.name)
+        is_later = [nth > place for nth, other in enumerate(active) if isinstance(other, SynapticPathway)]
         return (
             isinstance(it, StateMonitor)
-            and it.when != "synapses"
+            and (all(is_later) or not any(is_later))
             and self.end - self.first >= _FEWEST_TRACED * self.period(it.clock)
             and all(
                 it.source.variables[name] in it.source._registered_variables for name in it.record_variables
@@ -162,7 +164,7 @@ class Schedule:
                 phase = delivery = max(phase + has_work, 1) + are_targets_read
                 has_work = True
             elif phase != delivery:
-                problem = "a network_operation runs between other synapses and these"
+                problem = "a network_operation or a monitor of synapses runs between other synapses and these"
                 raise refusal(it, problem, 'run it with when="before_synapses" or "after_synapses"')
             self._phases[it.name] = phase
         return max(after_this(), 1)

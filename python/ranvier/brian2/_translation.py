@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
-from brian2 import SpatialNeuron, SpikeGeneratorGroup, Synapses
+from brian2 import Group, SpatialNeuron, SpikeGeneratorGroup, Synapses, get_device
 from brian2.synapses.synapses import SynapticPathway
 
 from ranvier.brian2._code import whole_group
@@ -32,6 +32,8 @@ def check_objects(objects: list[Any]) -> None:
         if isinstance(it, SpatialNeuron):
             fix = "write a few compartments as variables of one NeuronGroup, or use another device"
             raise refusal(it, "Ranvier has only point neurons", fix)
+        if isinstance(it, Group) and it.clock.variables["t"].device is not get_device():
+            raise refusal(it, "it was made on another device", "call set_device before any object is made")
         if getattr(it, "_linked_variables", None):
             fix = (
                 "copy the equation of the other group into this one, with (shared) if it is the same for all"
@@ -107,6 +109,8 @@ class Translation:
         for runner in sorted(schedule.simulated, key=schedule.phase, reverse=True):
             self._add_runner(runner)
         for monitor in schedule.traced:
+            # A model needs a population, even if nothing else is active.
+            self._population(monitor.source.target)
             plastic = next((it for it in self.plastic if it.synapses.name == monitor.source.name), None)
             self.recorders.append(
                 SynapseRecorder(monitor, plastic if len(monitor.record) else None, self.timeline)
