@@ -47,7 +47,9 @@ On a shared AMD EPYC, in wall seconds of the whole script unless it says otherwi
 
 Brian's own examples, whole and with their plots, on 4 cores of an idle AMD EPYC. Wall seconds, as the range of three rounds in which the modes took turns: `make bench-brian-scripts ARGS='--cores 4'`.
 
-TABLE
+[The docs](../docs/from-brian.md#how-fast-it-is) have the table. Ranvier was 1.8 to 3.7 times as fast as the better of the C++ modes in the same round, and took 0.2 to 1.2 times as long as the default mode with its cache.
+
+Those rounds also had Stimberg's `example_1_COBA`, which records a variable of synapses in each step. It took 32 to 44 s, against 5 to 7 s in the default mode, since the engine then compiled four programs for each sample. With that mended it takes about 5 s.
 
 About 2 s of each is importing Brian and plotting, and for CUBA another 2 s is SymPy solving its equations. No device can save those, so the aim of half the time of the C++ mode is near the limit for small scripts.
 
