@@ -37,6 +37,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The plastic path, built around what an event touches](the-plastic-path.md)
 - [Plastic synapses find their pairings in vectors](pairing-in-vectors.md)
 - [Thin plastic rows](thin-plastic-rows.md)
+- [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
 - [A synapse has one invariant](a-synapses-invariant.md)
