@@ -60,10 +60,8 @@ impl StdpInput {
             Reverse((it.projection.mean_row * it.lists.spikes.len() as f64) as u64)
         });
         // The pipeline needs two at once.
-        let is_offered = tasks.len() > 2;
-        if is_offered {
-            open.offer(tasks.drain(2..), &self.targets, coming);
-        }
+        let lent = (tasks.len() > 2).then(|| open.offer(tasks.drain(2..), &mut self.targets, coming));
+        let targets = lent.as_ref().map_or_else(|| self.targets.before(coming), |lent| lent.before(coming));
         scratch.common.rows.memory.clear();
         tasks.iter().for_each(|task| task.queue_index(&mut scratch.common.rows));
         scratch.common.rows.memory.fetch_all();
@@ -82,13 +80,13 @@ impl StdpInput {
             tasks[nth].hand_spikes_to(scratch);
             let projection = &mut tasks[nth].projection;
             let mut file = filing(&mut self.pending, projection);
-            projection.transmit(&self.targets.before(coming), scratch, &mut file);
+            projection.transmit(&targets, scratch, &mut file);
             tasks.extend(open.take_first());
             nth += 1;
         }
 
-        if is_offered {
-            open.take_back(&self.targets, &mut tasks);
+        if let Some(lent) = lent {
+            open.take_back(lent, &mut self.targets, &mut tasks);
         }
         tasks.sort_unstable_by_key(|task| task.number);
         for Task { number, projection, mut lists } in tasks.drain(..) {

@@ -20,6 +20,8 @@ use super::task::Task;
 use crate::lock::lock;
 use crate::ordered::OrderedScratch;
 
+const AT_HOME: &str = "no task is open";
+
 /// The tasks of one block that its thread has not begun.
 #[derive(Default)]
 pub struct OpenTasks {
@@ -33,7 +35,7 @@ struct Offer {
     /// The largest first.
     open: VecDeque<Task>,
     /// Their targets, and the step that those are about to take.
-    targets: Option<(Arc<TargetHistory>, Step)>,
+    targets: Option<(LentTargets, Step)>,
     /// How many helpers have taken, and those that they have finished.
     taken: usize,
     done: Vec<Task>,
@@ -41,15 +43,24 @@ struct Offer {
     spent: Duration,
 }
 
-/// The history of a block's targets, which helpers read while tasks are open. It can be changed at any other time.
-pub(super) struct SharedTargets(Arc<TargetHistory>);
+/// The history of a block's targets. It is lent to the helpers while tasks are open, and is not here meanwhile.
+pub(super) struct LendableTargets(Option<Box<TargetHistory>>);
+
+type LentTargets = Arc<Box<TargetHistory>>;
 
 impl OpenTasks {
-    pub(super) fn offer(&self, tasks: impl Iterator<Item = Task>, targets: &SharedTargets, coming: Step) {
-        let mut offer = lock(&self.state);
+    /// Takes the `targets` away until the tasks are [taken back](Self::take_back), and gives the block's thread its own loan of them.
+    pub(super) fn offer(
+        &self,
+        tasks: impl Iterator<Item = Task>,
+        targets: &mut LendableTargets,
+        coming: Step,
+    ) -> LentTargets {
+        let (mut offer, lent) = (lock(&self.state), Arc::new(targets.0.take().expect(AT_HOME)));
         offer.open.extend(tasks);
-        offer.targets = Some((Arc::clone(&targets.0), coming));
+        offer.targets = Some((Arc::clone(&lent), coming));
         self.has_any.store(true, Relaxed);
+        lent
     }
 
     /// Shows the block's thread the task that it will take next, unless a helper does.
@@ -67,13 +78,14 @@ impl OpenTasks {
     }
 
     /// Waits for the helpers, and adds the tasks that they have done to the others. None may be open.
-    pub(super) fn take_back(&self, targets: &SharedTargets, tasks: &mut Vec<Task>) {
+    pub(super) fn take_back(&self, lent: LentTargets, targets: &mut LendableTargets, tasks: &mut Vec<Task>) {
         lock(&self.state).targets = None;
         // A helper holds on to the targets until it has handed its task back, or has panicked.
         let backoff = Backoff::new();
-        while Arc::strong_count(&targets.0) > 1 {
+        while Arc::strong_count(&lent) > 1 {
             backoff.snooze();
         }
+        targets.0 = Arc::into_inner(lent);
         let mut offer = lock(&self.state);
         assert_eq!(
             std::mem::take(&mut offer.taken),
@@ -127,24 +139,24 @@ impl OpenTasks {
     }
 }
 
-impl From<TargetHistory> for SharedTargets {
+impl From<TargetHistory> for LendableTargets {
     fn from(targets: TargetHistory) -> Self {
-        Self(Arc::new(targets))
+        Self(Some(Box::new(targets)))
     }
 }
 
-impl Deref for SharedTargets {
+impl Deref for LendableTargets {
     type Target = TargetHistory;
 
     #[inline]
     fn deref(&self) -> &TargetHistory {
-        &self.0
+        self.0.as_ref().expect(AT_HOME)
     }
 }
 
-impl DerefMut for SharedTargets {
+impl DerefMut for LendableTargets {
     #[inline]
     fn deref_mut(&mut self) -> &mut TargetHistory {
-        Arc::get_mut(&mut self.0).expect("no task is open")
+        self.0.as_mut().expect(AT_HOME)
     }
 }

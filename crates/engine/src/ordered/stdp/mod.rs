@@ -61,8 +61,8 @@ pub use self::equations::Numbering;
 pub use self::event_values::EventValues;
 pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
+use self::helping::LendableTargets;
 pub use self::helping::OpenTasks;
-use self::helping::SharedTargets;
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
@@ -80,7 +80,7 @@ pub struct StdpInput {
     neurons: Range<NeuronId>,
     #[expect(clippy::vec_box, reason = "each is moved out for its spikes, and back")]
     projections: Vec<Box<PlasticProjection>>,
-    targets: SharedTargets,
+    targets: LendableTargets,
     /// The archives are swept at the multiples of this.
     sweep_steps: Step,
     /// One for each receptor.

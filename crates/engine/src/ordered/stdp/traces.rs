@@ -76,6 +76,7 @@ impl Round {
             });
             [*own_weights, *own_traces] = unrolled!(for nth in [0, 1] a[nth].combine(b[nth]).combine(c[nth].combine(d[nth])).to_array());
         }
+        pad(&mut self.weights, 8 * keys.len());
     }
 
     /// Copies their `weights` back.
@@ -85,10 +86,14 @@ impl Round {
     }
 }
 
-/// The first `len` of some `weights`, with zeros after them as far as a kernel reads. What was left there would grow from batch to batch.
+/// Puts zeros after the first `len` of some `weights`, as far as a kernel reads. What was left there would shrink or grow from batch to batch.
 #[inline(always)]
-fn padded(weights: &mut Column<f64>, len: usize) -> &mut [f64] {
+fn pad(weights: &mut Column<f64>, len: usize) {
     weights[len..][..plasticity::LANES].fill(0.0);
+}
+
+/// Those that a kernel gets.
+fn padded(weights: &mut Column<f64>, len: usize) -> &mut [f64] {
     &mut weights[..len.next_multiple_of(plasticity::LANES)]
 }
 
@@ -280,10 +285,11 @@ impl PlasticSynapses {
     }
 
     /// Finds the last spike of each synapse's target that has reached it before its source's. It leaves the trace of that in the
-    /// search's `traces`, and the steps since then in its `spans`.
+    /// search's `traces`, and the steps since then in its `spans`, and [pads](pad) the weights.
     fn find_last_post_spikes(&self, batch: &mut Batch, targets: &Targets) {
         dispatch!(self.level, simd => {
-            let (Batch { slots, words, fired, search, .. }, archives) = (&mut *batch, targets.archives);
+            let (Batch { slots, words, fired, search, weights, .. }, archives) = (&mut *batch, targets.archives);
+            pad(weights, slots.len);
             let (Search { seen: too_new, spans: lags, newest, traces, .. }, len) = (search, slots.len.min(BATCH));
             let (mut count, shift, steps) = (0, SHIFT + 2 * self.axonal_steps, bytemuck::cast_slice(&newest[..]));
             for at in (0..len.div_ceil(LANES)).map(|vector| vector * LANES) {
