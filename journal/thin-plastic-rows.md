@@ -3,6 +3,8 @@
 **Decision.** All that is kept of a synapse lies in one record. A batch's cache lines are listed, and then asked for in one burst just before they are read. The table of sources has no index where nearly all of them have synapses.
 Sums are no longer prepared ahead for the sake of plastic events, and archives are swept every 4 s while they have room. No bit of a weight or a spike changes. It replaces the prefetching of [pairing in vectors](pairing-in-vectors.md).
 
+Its bursts and its blocks [have since been replaced](wide-plastic-blocks.md).
+
 **Where it stands.** A rank of a 4 million neuron network takes 13 to 16% less time, and small networks as long as before. That is far from the roofline of 5 to 9 ns on a machine whose hyperthreads are all busy, and within twice of it on one with idle ones.
 
 ## The problem

@@ -5,7 +5,8 @@ Each round of pairings is packed, and the rule computes it four vectors at a tim
 An idle thread takes whole projections of a busy block. No bit of a spike, a weight or a saved state changes. It replaces the bursts of [thin plastic rows](thin-plastic-rows.md),
 and the columns of [pairing in vectors](pairing-in-vectors.md).
 
-**Where it stands.** STANDS
+**Where it stands.** A machine's share of a learning network of 4 million neurons is 1.2 to 1.4 times as fast, and small whole runs 1.0 to 1.2 times. **The aim of 2 times is missed.**
+On these cores the C program that set the aim gains only 1.6 to 1.8. Nothing here has been timed on a Zen, where it gained 2.2.
 
 ## The problem
 
@@ -86,23 +87,54 @@ A block with fewer than three projections therefore gets no help, and is split a
 
 **The wrong guesses.** The first was that the waits for rows were the cost, since a quarter of the old profile lay there. Once they were hidden, most of that time came back in the loops around them.
 A hyperthread that waits leaves the core to its sibling, so on busy cores only fewer operations help, and interleaving four chains gained nothing either. The second was that the C program's factor of two would carry over.
-Of the 3.5 ns that the engine is behind it, more than half is in neurons with exact Poisson drives and in static synapses that are drawn, neither of which it has.
+Of the 2.6 ns that the engine is behind it, most is in neurons with exact Poisson drives and in static synapses that are drawn, neither of which it has, as [the last table](#what-still-stands-in-the-way) shows.
 
 Four inlined copies of each formula, with a fused multiplication in software for CPUs without one, took over two minutes to compile with debug assertions. That function is now out of line.
 
-WHOLE
+## Shares and whole runs
+
+Fresh seeds on 8 threads, two runs of each in turn, while the host was fairly quiet. The engine before is that of 6eb08268, which had the plastic path of 3e61681d, built with the same options. The counts of spikes were equal.
+
+| neurons of 4 million | before, ns an event | now | of that in delivery | build, s | memory, GB |
+|---|--:|--:|---|---|---|
+| 125,000, one delay, multiplicative rule | 18.2, 18.6 | 15.5, 15.3 | 13.1, now 10.0 | 0.70, now 0.60 | 2.43, now 2.37 |
+| 125,000, normal delays, power law | 24.8, 24.6 | 20.5, 19.9 | 15.7, now 12.5 | 0.76, now 0.66 | 2.83, now 2.78 |
+| 125,000, uniform delays, power law | 18.7, 18.7 | 15.0, 15.6 | 14.1, now 10.9 | 1.77, now 1.69 | 2.83, now 2.77 |
+| the same with AVX2 | 20.2, 20.9 | 18.2, 17.9 | 15.8, now 13.2 | 1.74, now 1.68 | |
+| 125,000 in an area at 15 Hz | 15.1, 14.6 | 12.6, 12.6 | 12.9, now 11.1 | 1.13, now 1.12 | 2.81, now 2.81 |
+| 250,000 | 21.2, 23.2 | 16.9, 17.3 | 16.7, now 12.3 | 1.74, now 1.75 | 5.75, now 5.61 |
+| 500,000 | 20.2, 20.0 | 16.2, 16.0 | 17.0, now 13.1 | 2.72, now 2.62 | 11.2, now 10.9 |
+
+While the host was busy, the share that the work was tuned on went from 30.9 to 22.3.
+
+Whole runs of the command on 8 threads, against 3e61681d, from launch to last commit. Only the old build had link-time optimisation. All digests were equal.
+
+| s | before | now | saving |
+|---|--:|--:|---|
+| 60,000 neurons with a moving hot spot, 2 s | 2.86, 2.43 | 2.39, 2.38 | 0.4 both |
+| 150,000, 1.5 s | 4.00, 3.99 | 3.64, 3.59 | 1.0 both |
+| `hpc-benchmark.toml`, 0.5 s | 1.29, 1.21 | 1.08, 1.09 | 0.2 both |
+
+Static networks take the same time: 4.4 to 4.6 ns an event on the microcircuit before and after, and 1.2 on `brunel.toml`. `song.toml`, which has one plastic neuron, was a tenth slower as long as the targets'
+references were counted in each step. Now they are lent only while tasks are open, and it is as fast as before.
+
+52 random models with all four built-in rules, up to 40,000 neurons in a population, axonal delays and three step sizes gave the spikes and weights of 3e61681d. Each was stopped at a random time and went on with other threads and ranks.
 
 ## What still stands in the way
 
-The profile of a share on 8 threads, in ns an event:
+The profile of a share on 8 threads, in ns an event. The old engine took 20.3 in the same minute.
 
 | | the engine | the C program |
 |---|--:|--:|
-| the neurons and their drives | 2.7 | 1.5 |
-| finding and copying rows, and drawing static ones | 4.1 | 2.9 |
-| targets and pairings | 2.2 | 1.1 |
-| the rule | 3.0 | 3.2 |
-| filing and adding | 3.7 | 3.0 |
-| waiting for other threads | 2.0 | 0.4 to 1.0 |
+| the neurons and their drives | 2.4 | 1.6 |
+| finding and copying rows | 2.6 | 2.8, with its static ones |
+| drawing static synapses | 1.3 | |
+| targets and pairings | 1.8 | 1.2 |
+| the rule | 3.0 | 3.5 |
+| filing and adding | 3.2 | 3.0 |
+| the rest | 0.4 | |
+| all but waiting | 14.7 | 12.1 |
+| waiting for other threads | 1.4 | 0.3 to 2.9 |
 
-No part is more than a quarter. The next large step changes bits: tables for `exp` and `pow`, and one current for equal time constants, gained the C program a sixth.
+The threads wait mostly for the one that calls the engine, since that also passes the spikes on. No part is more than a fifth.
+The next large step changes bits: tables for `exp` and `pow`, and one current for equal time constants, gained the C program a sixth.
