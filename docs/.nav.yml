@@ -4,4 +4,4 @@ nav:
   - Runs: [changes.md, closed-loops.md, sweeps.md, runs.md, clusters.md, results.md, statistics.md, signals.md]
   - Speed: [performance.md, scaling.md, real-machines.md]
   - Look up: [python.md, model-format.md, command-line.md]
-  - Go deeper: [validation.md, guarantees.md, "*.md"]
+  - Go deeper: [validation.md, guarantees.md, known-issues.md, "*.md"]

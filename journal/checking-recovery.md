@@ -34,7 +34,7 @@ So were 84,263 bins of signals in 158 random scripts: to the bit on other ranks,
 ## One promise was broken
 
 In the first pass, the scenario `unequal` read its state from the store three times on a join or a new plan, against G13, and once in the last. Its machines have little memory, and that a handover
-then goes through the store is [known](../README.md#known-issues). The judge says so beside the finding, but cannot tell whether that was the cause.
+then goes through the store is [known](../docs/known-issues.md). The judge says so beside the finding, but cannot tell whether that was the cause.
 
 ## Later: moves without saves, slow stops and kept states
 

@@ -1,7 +1,7 @@
 # The promises as they stood with the store's format 3
 
 This is the record of their checks up to 7a0b10e0. [The guarantees](../docs/guarantees.md) are today's promises, and keep these ids but for a few: their B13 is N1 here, B16 is B13, I3 is I1, and their M3 and R10 say more. A promise counts as broken for one case, however rare,
-and one that was reworded after a failing run stands here in its first strength. [The known issues](../README.md#known-issues) say how to avoid what is broken.
+and one that was reworded after a failing run stands here in its first strength. [The known issues](../docs/known-issues.md) say how to avoid what is broken.
 
 | outcome | means |
 |---|---|

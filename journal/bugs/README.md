@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: how it showed, who found it, its cause, the fix, its test and its cost. Those that are open are in [the known issues](../../README.md#known-issues).
+One entry for each bug: how it showed, who found it, its cause, the fix, its test and its cost. Those that are open are in [the known issues](../../docs/known-issues.md).
 "The audit of e943d4d" is the search for bugs with which this work began. An entry names its tests as they were called at the time.
 
 ## What the fixes cost together

@@ -1,7 +1,8 @@
-"""The README's known issues and the expected failures name each other."""
+"""The known issues, in the README and in docs/known-issues.md, and the expected failures name each other."""
 
 import re
 from importlib import import_module
+from os.path import normpath
 from pathlib import Path
 
 from .lab import ROOT
@@ -15,9 +16,16 @@ GUARDS = {
 }
 
 
-def entries() -> list[str]:
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    return [line for line in section.splitlines() if line.startswith("- ")]
+def entries() -> list[tuple[Path, str]]:
+    """Each listed bug, with the folder to which its links are relative."""
+    in_readme = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    lists = {ROOT: in_readme, ROOT / "docs": (ROOT / "docs/known-issues.md").read_text()}
+    return [
+        (folder, line)
+        for folder, text in lists.items()
+        for line in text.splitlines()
+        if line.startswith("- ")
+    ]
 
 
 def is_expected_to_fail(test: object) -> bool:
@@ -47,11 +55,15 @@ def expected_in_rust() -> list[tuple[Path, str]]:
 
 def test_each_entry_links_to_its_tests_or_says_that_it_has_none() -> None:
     ending = rf" \((no test|{LINK}(, {LINK})*)\)$"
-    assert [entry for entry in entries() if not re.search(ending, entry)] == []
+    assert [entry for _, entry in entries() if not re.search(ending, entry)] == []
 
 
 def test_each_expected_failure_has_one_entry_and_each_link_an_expected_failure() -> None:
-    linked = [(ROOT / file, name) for entry in entries() for file, name in re.findall(LINK, entry)]
+    linked = [
+        (Path(normpath(folder / file)), name)
+        for folder, entry in entries()
+        for file, name in re.findall(LINK, entry)
+    ]
     assert set(linked) == {*expected_in_python(), *expected_in_rust()}
     assert len(set(linked)) == len(linked)
 
