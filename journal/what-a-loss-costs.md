@@ -50,6 +50,8 @@ Eight machines work and two stand by. A killed process is noticed within 0.9 s, 
 | and the early agreement | 14.8, 16.1 | 5.7, 3.7 | 5.2, 1.3 |
 | and eight leads | 16.3, 16.2 | 3.3, 3.5 | 3.8, 2.4 |
 
+Where nobody stands by, nothing has changed. Among four machines that learn, a silent one cost 3e61681d 6.5 s of a run of 18, and now costs 7.2 s of 15. The standstills were 5.5 and 5.0 s, once each.
+
 **Wrong guesses.** The old forecast was far worse than the old run, whose balancer mended the plan after 5 s where a machine stood by. We had also meant to restart the survivors' engines beside the replay,
 since a join once took a second. The last row of the first table shows that nothing is left to gain there.
 
