@@ -42,8 +42,8 @@ fn a_large_state_is_not_saved_for_each_stretch_and_is_judged_by_each_all_the_sam
     let line = |store, ms, hz| {
         format!("run model --out {store} --duration {ms} --ranks 2 --threads 1 --set rate_limit={hz}")
     };
-    let plan = lab.json("plan model --duration 100000 --threads 1 --set rate_limit=60 --json");
-    assert_eq!(lab.json("plan model --duration 100000 --threads 1 --window 500 --json")["window_ms"], 500.0);
+    let plan = lab.json("plan model --duration 100000 --threads 1 --set rate_limit=60");
+    assert_eq!(lab.json("plan model --duration 100000 --threads 1 --window 500")["window_ms"], 500.0);
     assert_ne!(plan["window_ms"], 500.0);
     lab.stdout(&line("calm", 3000, 60));
     // A lower limit does not look back beyond the last stretch, however long the last window was.
