@@ -1,13 +1,18 @@
 # The journal
 
-One entry for each decision. It begins with what stands today, and goes on to the problem, what was tried, the numbers, and the wrong guesses.
+Each entry records one decision: the problem, what was tried, the numbers, and the wrong guesses. This index lists each entry once, in one of three parts:
+
+- [What stands today](#what-stands-today) explains the present design. A note says where a later decision has changed part of an entry.
+- [Measurements and checks](#measurements-and-checks) describe the commits on which they were made.
+- [What was replaced](#what-was-replaced) describes earlier designs, and why they were chosen.
+
 [The bugs that were fixed](bugs/README.md) have a list of their own. The authors, reviewers and testers whom the entries mention were language models.
 
-**Where we started**
+## What stands today
+
+### Foundations and tests
 
 - [What other simulators do, and what we take from them](prior-art.md)
-- [The baseline, and the default window](baseline.md)
-- [Measurements, with their aims and misses](measurements/README.md)
 - [How we know that the answers are right](checking-the-answers.md)
 - [Checking what is drawn against its exact law](exact-laws.md)
 - [A model stays a tree until it is checked](model-as-a-tree.md)
@@ -18,11 +23,10 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [The fronts and the readers are tested on both sides of each threshold of size](both-sides-of-each-threshold.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
-**The engine**
+### The engine
 
 - [Drawing a synapse in the step in which it arrives](drawing-at-arrival.md)
 - [Exact totals with no index, and rules that forbid some synapses](exact-totals.md)
-- [Delay buffers, and reading stored rows](delay-buffers.md)
 - [Threads without a barrier](scheduling-blocks.md)
 - [What threads wait for, and how near the neurons are to their floor](waiting-and-the-neurons-floor.md)
 - [Equations become machine code](machine-code.md)
@@ -33,10 +37,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Memory orderings are checked by loom, on the real files](memory-orderings.md)
 - [A rank loads whole blocks](loading-by-blocks.md)
 - [State is saved as named columns](state-as-named-columns.md)
-- [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md)
-- [The plastic path, built around what an event touches](the-plastic-path.md)
-- [Plastic synapses find their pairings in vectors](pairing-in-vectors.md)
-- [Thin plastic rows](thin-plastic-rows.md)
+- [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md) (its layout in memory was replaced)
 - [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
@@ -46,10 +47,9 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [An engine that follows what it measures](following-the-run.md)
 - [One kind of delay buffer, and where the engine stands against its aims](one-delay-buffer.md)
 - [A spike's factor is worked out at its source, and saved as that neuron's state](payloads.md)
-- [One cost model for the engine](engine-cost-model.md)
-- [What was left to gain on the large models](tuning-the-large-models.md)
 - [How far static synapses are from the hardware](roofline-of-static-synapses.md)
 - [A cheaper generator and cheaper permutations for drawn synapses](cheap-drawing.md)
+- [A value can have a random stream of its own](separate-streams.md)
 - [What binds the large models, and fewer instructions for an event](fewer-instructions-an-event.md)
 - [Thousands of populations, and where a static step spends its time](many-populations.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
@@ -58,54 +58,41 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Rules between parts of populations](parts-and-unions.md)
 - [Wiring by distance: thinning in compact cells](wiring-by-distance.md)
 
-**The first engine, which that one replaced**
-
-- [Rows and tiles: synapses as a pure function](rows-and-tiles.md)
-- [A value can have a random stream of its own](separate-streams.md)
-- [Stored or drawn](stored-or-drawn.md)
-- [Ring or buckets](ring-or-buckets.md)
-- [Threads within a rank](threads.md)
-
-**Plans and exchange**
+### Plans and exchange
 
 - [A delay of 0 acts at the beginning of the next step](a-delay-of-0.md)
 - [One more step of lookahead](extra-step-of-lookahead.md)
-- [Finding groups, and routing between them](finding-groups.md)
-- [Placement and patterns, measured](placement-and-patterns.md)
+- [Finding groups, and routing between them](finding-groups.md) (its search over groupings was replaced)
 - [Routes on a sheet: far spikes are filed later](routes-on-a-sheet.md)
-- [A slow network](a-slow-network.md)
 - [A network that loses packets](packet-loss.md)
-- [Estimating cost, measuring it, and knowing when to re-plan](estimating-and-measuring-cost.md)
-- [The balancer meets real runs](balancing-real-runs.md)
-- [Planning for machines, not only for ranks](planning-for-machines.md)
+- [Estimating cost, measuring it, and knowing when to re-plan](estimating-and-measuring-cost.md) (its rule for when to re-plan was replaced)
 - [Tracing real rounds, and a thread that moves the spikes](progress-thread.md)
-- [A balancer that stays put](a-balancer-that-stays.md)
-- [A machine that shares its cores, and spells of slowness](shared-cores.md)
-- [Refine the plan by measured time, and try how many machines help](refining-plans.md)
+- [Refine the plan by measured time, and try how many machines help](refining-plans.md) (its filter and its rule for moving were replaced)
+- [Planning by the tail of the delays](planning-by-the-tail.md)
 - [One rule for a machine that holds the others up](machines-that-hold-the-others-up.md)
-- [Pools of a few machines](pools.md), and stragglers
+- [Pools of a few machines](pools.md) (its rules for machines that stall were replaced)
 - [One regression explains the ranks' times](one-regression.md), and timings without a commit
 - [The prices are fitted by a command](fitting-the-prices.md), and how close `plan` comes
-- [Plans that last](plans-that-last.md), and one slow machine of four
-- [Test a challenger on the next window](testing-a-challenger.md)
-- [A thousand ranks that take turns on the cores](ranks-that-take-turns.md)
+- [Plans that last](plans-that-last.md) (its layers are now cut within pools)
+- [Test a challenger on the next window](testing-a-challenger.md) (its rule of blame was replaced)
+- [A thousand ranks that take turns on the cores](ranks-that-take-turns.md) (its huge pages were removed)
 - [What ranks cost beside threads, and the forecast of both](ranks-beside-threads.md)
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
-- [The rank's loop, and how far it runs ahead](rank-loop.md)
+- [The rank's loop, and how far it runs ahead](rank-loop.md) (what it says of running ahead and of memory was replaced)
 - [What a dry run measures](dry-run-memory.md)
 - [The processes of one machine](process-tree.md)
 - [Shared memory between the ranks of one machine](shared-memory.md)
 - [Running over MPI without a second program](mpi.md)
 - [MPI's collectives, or our own patterns?](collectives.md)
 
-**Commits and failures**
+### Commits and failures
 
 - [The store as the only durable thing](only-the-store.md)
 - [The commit log: what makes a record true](commit-log.md)
 - [Checkpoints of the log](log-checkpoints.md)
 - [A reader says what it does not know](readers-say-what-they-lack.md)
 - [A launch names all its inputs](a-launch-names-its-inputs.md)
-- [Recognising a fork's parent](recognising-a-parent.md)
+- [Recognising a fork's parent](recognising-a-parent.md) (what a parent without a time means has changed since)
 - [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
@@ -119,39 +106,26 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [A machine is a protocol without I/O, and a driver](protocol-and-driver.md)
 - [Hints over direct links, or the store alone?](hints.md)
 - [Control of a thousand machines](a-thousand-machines.md)
-- [Windows by the clock](windows-by-the-clock.md), which replaced [a window that grows with the plan](window-and-store.md)
+- [Windows by the clock](windows-by-the-clock.md)
 - [Output streams through the machine, in pieces](streaming-windows.md)
-- [A new plan takes over from running ranks](handing-neurons-over.md)
 - [Neurons move without a save](moving-without-a-save.md)
 - [Keep areas whole, and what many machines then gain](many-machines-measured.md)
 - [Finding an address that other machines can reach](finding-an-address.md)
-- [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)
 - [A thread that hangs in a process that lives](hung-threads.md)
 - [Survivors keep their work, and replay the lost neurons](replaying-the-lost-neurons.md)
 - [What a loss costs: idle machines replay side by side, and windows are bounded](what-a-loss-costs.md)
-- [Everyone rolls back, which is now the fallback](rollback.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
 - [Read every release, and extend only your own](old-runs.md)
-- [Runs of numerics 7 in numerics 8](numerics-8.md), which that has replaced
-- [What the fixes since dba2d284 cost](what-the-fixes-of-numerics-8-cost.md)
 - [Format 5](format-5.md)
 - [Soaking the random tests](soaking-the-random-tests.md)
 - [Searching for silent wrong answers](searching-for-wrong-answers.md)
-- [Checking from outside, on real machines](checking-from-outside.md)
 - [Faults aimed at handovers and saves, and the tests that were replaced](checking-clock-windows.md)
-- [Checking the third design from outside](checking-the-third-design.md)
-- [The promises as they stood with the store's format 3](promises-at-format-3.md)
-- [Checking the fourth design from outside](checking-the-fourth-design.md)
-- [Checking recovery by replay from outside](checking-recovery.md)
 - [Joins, losses and stops within one window](losses-within-one-window.md)
 - [A stop that lacks memory lets the kernel page](paging-for-a-stop.md)
-- [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
-- [Checking the tests that were loosened or deleted](checking-changed-tests.md)
-- [The promises under faults, before and during the fixes of format 4](promises-at-format-4.md)
 
-**For the scientist**
+### For the scientist
 
 - [Trials: a second key, for what is drawn as time passes](trials.md)
 - [Neurons as equations: one graph, and an interpreter](equations.md)
@@ -174,31 +148,97 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
 - [No known difference from NEST is silent](differences-from-nest.md)
-- [Running a cell again](running-again.md)
+- [Running a cell again](running-again.md) (what `overwrite` means has changed since)
 - [Matrices, and neurons in any order, end in Python](arrays-and-order.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)
 - [A report is a few numbers and a script that draws them](one-page-report.md)
 - [A replay is a rank whose peers are the store](replaying-neurons.md)
 - [A kept state is a commit's state that is not collected](kept-states.md)
-- [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
-- [Machines in lock step](lock-step.md)
-- [Planning by the tail of the delays](planning-by-the-tail.md): which machines work, and how many
-- [The whole learning target, on real machines](the-whole-target.md)
-- [The rate limit looks back over short windows](rate-limit.md), and [forces no save of a large state](rate-limit-without-saves.md)
-- [Where the time of the main job goes](where-the-time-goes.md)
+- [The rate limit looks back over short windows](rate-limit.md) (with a large state, a commit no longer ends each stretch that it judges)
+- [The rate limit forces no save of a large state](rate-limit-without-saves.md)
 - [A script's rate limit is judged only where a stretch ends](verdicts-at-stretch-ends.md)
 
-**A lab's many runs**
+### A lab's many runs
 
 - [Statistics in one pass, on one thread](streaming-statistics.md)
 - [Reading spikes on all cores](reading-on-all-cores.md)
 - [SONATA circuits mean what PointNet makes of them](sonata-circuits.md)
 - [The JSON Schema is made from the checks' own lists of keys](json-schema.md)
 - [A sweep gives each run one or two threads, and widens the last by resuming them](packing-a-sweep.md)
-- [Runs lie side by side, and a second log says which is current](runs-side-by-side.md)
+- [Runs lie side by side, and a second log says which is current](runs-side-by-side.md) (its ways of removing and trimming runs were replaced)
 - [Removing a run only retires it](removing-only-retires.md)
 - [A record names those 1, 2, 4… before it](one-history.md)
 - [Trials share a list by a hard link](sharing-lists.md)
 - [Provenance lies beside the log, and a store's directory says who may write](provenance-and-sharing.md)
 - [Every connection is encrypted, and only writing the store gives trust](encrypted-connections.md)
 - [A stranger's text is escaped where it leaves, and a link of unknown owner is not followed](text-and-links-of-strangers.md)
+
+## Measurements and checks
+
+The present figures are in [the manual](../docs/performance.md), and the present promises in [the guarantees](../docs/guarantees.md).
+
+### Speed
+
+- [The baseline, and the default window](baseline.md)
+- [Measurements, with their aims and misses](measurements/README.md)
+- [The first version on real machines](measurements/first-version.md)
+- [Three versions, NEST and Brian 2](measurements/three-versions.md)
+- [Measurements on one machine](measurements/one-machine.md)
+- [Measurements of many processes](measurements/many-processes.md)
+- [Measurements on many machines](measurements/many-machines.md)
+- [What the fixes since dba2d284 cost](what-the-fixes-of-numerics-8-cost.md)
+- [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
+- [Machines in lock step](lock-step.md)
+- [The whole learning target, on real machines](the-whole-target.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
+
+### Promises and faults
+
+- [Checking from outside, on real machines](checking-from-outside.md)
+- [Checking the third design from outside](checking-the-third-design.md)
+- [The promises as they stood with the store's format 3](promises-at-format-3.md)
+- [Checking the fourth design from outside](checking-the-fourth-design.md)
+- [The promises under faults, before and during the fixes of format 4](promises-at-format-4.md)
+- [Checking recovery by replay from outside](checking-recovery.md)
+- [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
+- [Checking the tests that were loosened or deleted](checking-changed-tests.md)
+
+## What was replaced
+
+Each of these entries links near its top to its successor.
+
+### The engine
+
+| entry | replaced by | what still holds |
+|---|---|---|
+| [Rows and tiles: synapses as a pure function](rows-and-tiles.md) | drawing a synapse in the step in which it arrives | synapses are a pure function of the seed |
+| [Stored or drawn](stored-or-drawn.md) | the engine that follows what it measures | the choice changes no spike |
+| [Ring or buckets](ring-or-buckets.md) | delay buffers that are only buckets |  |
+| [Threads within a rank](threads.md) | threads without a barrier | one thread has a block at a time |
+| [One cost model for the engine](engine-cost-model.md) | the engine that follows what it measures | a rough estimate for the first plan |
+| [Delay buffers, and reading stored rows](delay-buffers.md) | one kind of delay buffer | an event waits in the bucket of its step |
+| [What was left to gain on the large models](tuning-the-large-models.md) | in part, the engine that follows what it measures | how a tuning is measured |
+| [The plastic path, built around what an event touches](the-plastic-path.md) | pairing in vectors, and then wide plastic blocks | batches of the rows of several steps |
+| [Plastic synapses find their pairings in vectors](pairing-in-vectors.md) | thin plastic rows, and then wide plastic blocks | decays that are computed in vectors |
+| [Thin plastic rows](thin-plastic-rows.md) | wide plastic blocks, for its bursts of fetches and its blocks | one record for each synapse |
+
+### Plans and exchange
+
+| entry | replaced by | what still holds |
+|---|---|---|
+| [The balancer meets real runs](balancing-real-runs.md) | the balancer that refines plans | waiting for the store is not taken for the network's |
+| [A balancer that stays put](a-balancer-that-stays.md) | the balancer that refines plans | a steady run must settle |
+| [A machine that shares its cores, and spells of slowness](shared-cores.md) | the balancer that refines plans, and then the one rule for a machine that holds the others up |  |
+| [A slow network](a-slow-network.md) | the balancer that refines plans, and planning by the tail of the delays | a rank spins only if a round trip is short |
+| [Placement and patterns, measured](placement-and-patterns.md) | the rules of the balancer that refines plans | tightly coupled populations stay together |
+| [Planning for machines, not only for ranks](planning-for-machines.md) | trying how many machines help, and planning by the tail of the delays | groups get whole machines |
+
+### Commits, failures and old runs
+
+| entry | replaced by | what still holds |
+|---|---|---|
+| [A window that grows with the plan](window-and-store.md) | windows by the clock |  |
+| [Everyone rolls back, which is now the fallback](rollback.md) | survivors that keep their work | it is the fallback |
+| [A new plan takes over from running ranks](handing-neurons-over.md) | neurons that move without a save | ranks keep their engines, and send neurons straight to their new owners |
+| [Timeouts, and whom to blame](timeouts.md) | hints, for the lengths of the timeouts and the sides of a partition | silence is not counted while the store does not answer |
+| [Runs of numerics 7 in numerics 8](numerics-8.md) | one rule for all old runs | its last paragraph |

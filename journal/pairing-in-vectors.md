@@ -4,7 +4,7 @@
 Decays are computed in vectors, and no longer looked up. Long rows are copied whole, and the next batch's memory is asked for meanwhile. Blocks are built from shared tiles.
 It replaces the target's line and the kernels of [the plastic path](the-plastic-path.md), and changes the last bits of learnt weights.
 
-Its rows and its prefetching [have since been replaced](thin-plastic-rows.md).
+Its rows and its prefetching [have since been replaced](thin-plastic-rows.md), and so have [its columns](wide-plastic-blocks.md).
 
 **Where it stands:** [whole runs](#whole-runs) are 4.9 to 7.6 times as fast as at 7a0b10e0, with a median of 6.8 where the aim is 6. All other figures are single runs on a Zen 5 that had more busy threads than cores.
 

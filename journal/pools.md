@@ -2,6 +2,7 @@
 
 **Decision.** A [lasting plan](plans-that-last.md) divides the machines into pools. Areas that are hot at different times share one, and only its machines are tied by their short delays.
 The width is chosen by playing 500 steps of each phase through, with stalls, spells of slowness and varying latency. Stored state moves only for what has lasted, and machines that are known to stall stand by.
+Its rules for such machines have since been replaced by [one rule for a machine that holds the others up](machines-that-hold-the-others-up.md).
 
 **The problem.** Layers over all machines were even in every phase, and [lost on 8 real machines](a-quarter-of-the-target.md). Each round waited for the slowest message of all. The formula for waiting had the two kinds of plan nearly tied,
 and it priced a chain of neighbours like a group in which all are tied to all.

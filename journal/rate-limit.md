@@ -2,6 +2,7 @@
 
 **Decision.** The rate limit is judged over at least a full window and `1 / rate_limit`. A shorter window is taken together with those
 before it. Both ends of that time are [multiples of the window](bugs/the-rate-limit-followed-the-clock.md), or the ends of the run.
+With a large state, [a commit no longer ends each such stretch](rate-limit-without-saves.md).
 
 **The problem.** `rate_limit` divided a window's spikes by its length. A neuron that fires at 63 Hz was reported at
 10,000 Hz, and the run failed, because its first spike fell into a last window of one step. The first window after a
