@@ -46,6 +46,8 @@ pub struct InputSpec {
     pub is_plastic: bool,
     /// If they follow equations, how much those have to do for a spike of the source.
     pub cost_of_equations: Option<f64>,
+    /// How many variables each target copies after each step for them, unless it does so for an earlier projection.
+    pub kept_variables: f64,
     /// If it is a modulator, the synapses of each target that one of its spikes reaches.
     pub modulated_each: f64,
     /// Whether its weights differ from spike to spike.
@@ -58,6 +60,20 @@ pub enum InputKind {
     Tiles(Tiling),
     List,
     Patches(Neighbourhood),
+}
+
+/// See [`InputSpec::kept_variables`].
+fn kept_variables(network: &Network, index: usize) -> usize {
+    let (earlier, own) = (&network.projections[..index], &network.projections[index]);
+    let Some(compiled) = own.synapse_equations().map(|it| &it.compiled) else { return 0 };
+    let count = compiled.is_read_by_on_pre.iter().filter(|&&it| it).count();
+    let mut others =
+        earlier.iter().rev().filter(|it| it.target == own.target).filter_map(|it| it.synapse_equations());
+    if count > 0 && others.any(|it| it.compiled.target_variables == compiled.target_variables) {
+        0
+    } else {
+        count
+    }
 }
 
 impl InputSpec {
@@ -90,6 +106,7 @@ impl InputSpec {
             is_ordered: projection.has_state(),
             is_plastic: projection.stdp().is_some(),
             cost_of_equations: projection.synapse_equations().map(|it| it.compiled.relative_cost()),
+            kept_variables: kept_variables(network, index) as f64,
             modulated_each: modulated.map(|it| network.expected_synapses(it)).sum::<f64>()
                 / f64::from(targets),
             // Synapses that fail are told apart by the rest of their entries.

@@ -68,7 +68,9 @@ impl Prices {
             let event_ns = self.plastic_ns
                 + spec.cost_of_equations.map_or(0.0, |cost| self.equations_ns + self.equation_cost_ns * cost);
             let row_ns = self.plastic_row_ns * mean_row.clamp(0.2, 1.0) + event_ns * mean_row;
-            return spikes * row_ns + modulated * event_ns;
+            // Copying a variable of a neuron takes about half as long as the step of a simple one.
+            let keeping_ns = spec.kept_variables * targets as f64 * self.neuron_ns / 2.0;
+            return spikes * row_ns + modulated * event_ns + keeping_ns;
         }
         let buffered = match Format::new(spec, mean_row).delays {
             DelayFormat::Shared => 0.0,

@@ -98,15 +98,28 @@ impl CompiledSynapse {
         self.shared.as_ref().filter(|it| it.begins_alike && it.stays_alike)
     }
 
-    /// What a spike of the source has to load, compute and store, in about the work of a built-in rule, if the target fires as often.
+    /// What a spike of the source has to load, compute and store beyond a built-in rule, in about half the work of that,
+    /// if the target fires as often.
     pub fn relative_cost(&self) -> f64 {
         /// Nothing tells how often a condition on a target will hold.
         const EVENTS_A_SPIKE: f64 = 4.0;
-        let cost =
-            |routine: &Routine| 0.08 * routine.slots.len() as f64 + routine.only_program().cost() / 150.0;
-        let events = if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 };
-        let routines = self.shared_at_start().map_or(&self.events, |it| &it.events);
-        cost(&routines.on_pre) + events * routines.on_post.as_ref().map_or(0.0, cost)
+        /// That of moving one value of a synapse, of looking up one in the target's last steps, and of one addition.
+        const COSTS: [f64; 3] = [0.8, 0.5, 0.01];
+        let form = self.shared_at_start();
+        let shared = form.map_or(0, |it| it.source.variables.len() + it.target.variables.len());
+        let has_clock = form.is_none_or(|it| it.has_clock);
+        // The weight's price is the built-in rule's, unless it drifts and so is there twice.
+        let values = self.variables.len() - shared + usize::from(has_clock)
+            - usize::from(self.events.drifting.is_none());
+        let looked_up = self.is_read_by_on_pre.iter().filter(|&&it| it).count();
+        let (routines, events) = (
+            form.map_or(&self.events, |it| &it.events),
+            if self.post_event.is_some() { EVENTS_A_SPIKE } else { 1.0 },
+        );
+        let additions = |routine: &Routine| routine.only_program().cost();
+        let additions =
+            additions(&routines.on_pre) + events * routines.on_post.as_ref().map_or(0.0, additions);
+        COSTS[0] * values as f64 + COSTS[1] * looked_up as f64 + COSTS[2] * additions
     }
 }
 

@@ -12,6 +12,10 @@ use super::target_variables::TargetVariables;
 impl StdpInput {
     /// Notes a fault for each invalid event of a target that has reached a synapse by the `step` that the targets have just taken.
     pub(super) fn check_targets(&mut self, step: Step) {
+        // Borrowing the targets mutably takes an atomic operation, which would wait for all their stores.
+        if self.targets.variables.shared.iter().all(|it| it.invalid.is_empty()) {
+            return;
+        }
         for (nth, shared) in
             self.targets.variables.shared.iter_mut().enumerate().filter(|it| !it.1.invalid.is_empty())
         {

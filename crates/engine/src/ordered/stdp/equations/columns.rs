@@ -1,5 +1,7 @@
 //! Running a program on columns that have a slot for each synapse, and moving numbers into and out of those.
 
+use std::ops::{Deref, DerefMut};
+
 use fearless_simd::Level;
 use ranvier_equations::{ColumnRoutine, ColumnScratch, LANES, Register, Routine, Slot};
 use ranvier_simd::hints::FetchQueue;
@@ -7,7 +9,34 @@ use ranvier_simd::unrolled;
 
 use crate::ordered::stdp::pairing::place_and_slot;
 use crate::ordered::stdp::program::BoundProgram;
-use crate::ordered::stdp::rows::Column;
+use crate::ordered::stdp::rows::{Column, column};
+
+/// A column, and a gap after it. Without that, the same slot of all columns would fall into one set of the cache, and loads would
+/// wait for stores to other columns whose addresses end alike.
+#[repr(C)]
+pub struct SpacedColumn(Column<f64>, [u8; 5 * 64]);
+
+impl Default for SpacedColumn {
+    fn default() -> Self {
+        Self(column(), [0; _])
+    }
+}
+
+impl Deref for SpacedColumn {
+    type Target = Column<f64>;
+
+    #[inline(always)]
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for SpacedColumn {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
 
 /// A routine whose slots are the columns with their numbers.
 pub struct ColumnProgram {
@@ -40,10 +69,10 @@ impl ColumnProgram {
     /// columns from before the event, and the registers with the lane that has its results.
     pub fn run(
         &self,
-        columns: &mut [Column<f64>],
+        columns: &mut [SpacedColumn],
         len: usize,
         ProgramScratch { code, rejected, registers }: &mut ProgramScratch,
-        mut on_invalid: impl FnMut(usize, &[Column<f64>], (&[Register], usize)),
+        mut on_invalid: impl FnMut(usize, &[SpacedColumn], (&[Register], usize)),
     ) {
         rejected.clear();
         match &self.code {

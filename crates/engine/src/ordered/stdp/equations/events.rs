@@ -10,7 +10,9 @@ use ranvier_simd::dispatch;
 use ranvier_simd::hints::FetchQueue;
 
 use super::EquationRule;
-use super::columns::{ColumnProgram, ProgramScratch, gather_by_place, gather_by_slot, scatter_by_slot};
+use super::columns::{
+    ColumnProgram, ProgramScratch, SpacedColumn, gather_by_place, gather_by_slot, scatter_by_slot,
+};
 use super::programs::Pass;
 use crate::FaultKind;
 use crate::ordered::stdp::batch::{Batch, PassOn, RowScratch, Targets};
@@ -38,8 +40,8 @@ pub enum Event {
 
 pub struct EquationBatch {
     /// By the [number](super::Numbering) of a value: those of the batch, and those of one round of pairings.
-    pub(super) columns: Vec<Column<f64>>,
-    round: Vec<Column<f64>>,
+    pub(super) columns: Vec<SpacedColumn>,
+    round: Vec<SpacedColumn>,
     /// By slot, what the lag of a pairing is added to: for the step of its event, and for the steps since the source's last spike.
     pub(super) origins: Column<f64>,
     pub(super) source_lags: Column<Step>,
@@ -82,7 +84,7 @@ impl PlasticSynapses {
         let searches =
             on_post.is_some() || pass.program.as_ref().is_some_and(|it| rule.reads_shared_of_target(it));
         for columns in [&mut own.columns, &mut own.round] {
-            columns.resize_with(rule.numbers.columns().max(columns.len()), column);
+            columns.resize_with(rule.numbers.columns().max(columns.len()), SpacedColumn::default);
         }
         if event == Event::Pre {
             self.check_sources(rule, spikes, notes);
@@ -136,7 +138,7 @@ impl PlasticSynapses {
     }
 
     /// Writes back what a `pass` has changed in the `columns`.
-    fn write_records(&mut self, pass: &Pass, slots: &Slots, columns: &mut [Column<f64>]) {
+    fn write_records(&mut self, pass: &Pass, slots: &Slots, columns: &mut [SpacedColumn]) {
         for &number in &pass.to_records.groups {
             let (records, group) =
                 (&mut self.table.records, columns[number..].first_chunk_mut().expect("a group has columns"));
