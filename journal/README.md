@@ -41,6 +41,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
+- [A user's own rule keeps its traces with the neurons](own-rules.md)
 - [A synapse has one invariant](a-synapses-invariant.md)
 - [Switching `learning` is an event](switching-learning.md)
 - [A chain of equations has a second form, which keeps its digits](chains-of-equations.md)

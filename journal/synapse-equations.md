@@ -6,6 +6,8 @@
 **Where it stands.** Dopamine and Clopath networks run 33 and about 50 times as fast as in NEST, where the aim was 10. STDP as equations computes 1.3 to 1.5 times as long as the built-in rule, where the aim is 1.5.
 It takes three times the memory and saves four times as much, so a short run as a whole **misses** the aim, at 1.8 to 2.0. So the built-in kernels stay.
 
+Traces [have since moved to their neurons](own-rules.md), and many rules need no clock any more.
+
 ## A clock for each synapse
 
 | where the time of the last event is kept | why not, or why |
