@@ -1,7 +1,7 @@
 # Read every release, and extend only your own
 
 **Decision.** Only a run of this release's numerics is extended. A finished run of any earlier release is returned with a warning. From numerics 7 on it can be forked, and it can be computed again
-if the log's digests confirm every spike and sample. [The manual](../docs/runs.md#runs-of-earlier-releases) has the whole rule, and `crates/request/src/numerics.rs` holds it.
+if the log's digests confirm every spike and sample. [The manual](../docs/store-format.md#runs-of-earlier-releases) has the whole rule, and `crates/request/src/numerics.rs` holds it.
 
 **The problem.** [Numerics 8](numerics-8.md) let a run of numerics 7 go on unless a fix might touch it. That took a list of all fixes in the engine, marks in the compiler, and a second translation in each front
 that imitated the old one down to NumPy's last bits. Nine entries of the known issues were edges of that scheme. The list refused sound runs, missed a fork whose parent had been made again with other spikes,

@@ -32,6 +32,7 @@ from .support import ROOT
         "signals.md",
         "sweeps.md",
         "runs.md",
+        "guarantees.md",
     ],
 )
 def test_the_code_on_a_page_runs(page: str) -> None:
