@@ -37,7 +37,7 @@ pub struct Epoch {
     /// Who leads, why, and with what plan.
     pub metadata: EpochMetadata,
     /// The places of the members by their ids, once one has been looked up. A leader looks up each machine again and again.
-    pub(crate) places: OnceLock<BTreeMap<u64, usize>>,
+    pub places: OnceLock<BTreeMap<u64, usize>>,
 }
 
 /// What an epoch's leader adds to the record.

@@ -29,6 +29,7 @@ fn epoch(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Epoch {
         carried: None,
         members,
         metadata: from_value(metadata).unwrap(),
+        places: Default::default(),
     };
     standing_by.iter().for_each(|&place| epoch.members[place].stands_by = true);
     epoch
