@@ -47,11 +47,13 @@ On a shared AMD EPYC, in wall seconds of the whole script unless it says otherwi
 
 Brian's own examples, whole and with their plots, on 4 cores of an idle AMD EPYC. Wall seconds, as the range of three rounds in which the modes took turns: `make bench-brian-scripts ARGS='--cores 4'`.
 
-[The docs](../docs/from-brian.md#how-fast-it-is) have the table. Ranvier was 1.8 to 3.7 times as fast as the better of the C++ modes in the same round, and took 0.2 to 1.2 times as long as the default mode with its cache.
+[The docs](../docs/from-brian.md#how-fast-it-is) have the table. Ranvier was 1.8 to 3.8 times as fast as the better of the C++ modes in the same round, and took 0.2 to 1.2 times as long as the default mode with its cache.
 
-Those rounds also had Stimberg's `example_1_COBA`, which records a variable of synapses in each step. It took 32 to 44 s, against 5 to 7 s in the default mode, since the engine then compiled four programs for each sample. With that mended it takes about 5 s.
+Those rounds also had Stimberg's `example_1_COBA`, which records a variable of synapses in each step. It took 32 to 44 s, against 5 to 7 s in the default mode, since the engine then compiled four programs for each sample. With that mended it took 3.9 s on 2 cores of another machine, without the imports.
 
 About 2 s of each is importing Brian and plotting, and for CUBA another 2 s is SymPy solving its equations. No device can save those, so the aim of half the time of the C++ mode is near the limit for small scripts.
+
+A network of 200,000 neurons and 2 billion synapses, with strings for its weights and delays, ran twice for 50 ms in 12 s on 4 shared cores. The script's process took 314 MB.
 
 ## Published models
 

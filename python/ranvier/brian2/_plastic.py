@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -144,19 +144,22 @@ class PlasticSynapses:
         """Give a simulation the present values of an array."""
         self._set(simulation, self.state[array], array.get_value())
 
-    def take(self, simulation: Simulation, array: Any) -> None:
-        """Fill an array with the engine's values."""
+    def take(self, simulation: Simulation, *arrays: Any) -> None:
+        """Fill arrays with the engine's values."""
         for place, rows in self._copies[0]:
-            learnt = self._learning.reader_of(array)(partial(_weights, simulation, place))
-            array.get_value()[self._all_rows if rows is None else rows] = learnt
+            # Several arrays may follow from one of the engine's variables.
+            read = cache(partial(_weights, simulation, place))
+            for array in arrays:
+                learnt = self._learning.reader_of(array)(read)
+                array.get_value()[self._all_rows if rows is None else rows] = learnt
 
-    def take_last(self, simulation: Simulation, array: Any) -> None:
+    def take_last(self, simulation: Simulation, *arrays: Any) -> None:
         """The same at the end of a run. Those of a rule are read only if the script comes to need them."""
         if (rule := self._wiring.rule) and not rule.is_listed:
-            read = partial(_weights, simulation.results, self._copies[0][0].place)
-            rule.learnt[array] = partial(self._learning.reader_of(array), read)
+            read = cache(partial(_weights, simulation.results, self._copies[0][0].place))
+            rule.learnt.update({it: partial(self._learning.reader_of(it), read) for it in arrays})
         else:
-            self.take(simulation, array)
+            self.take(simulation, *arrays)
 
     def _parts(self) -> list[tuple[int, Any]]:
         """Part the synapses so that each projection has one delay, and joins no two neurons twice."""

@@ -122,8 +122,7 @@ class Segment:
             for array in (it for it in population.state if it not in self._lent):
                 self._take(population, array)
         for synapses in translation.plastic:
-            for array in (it for it in synapses.state if it not in self._lent):
-                synapses.take_last(simulation, array)
+            synapses.take_last(simulation, *(it for it in synapses.state if it not in self._lent))
         self._keep_spikes_in_flight()
 
     def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
