@@ -4,6 +4,7 @@
 //! the news itself, so a hint that is lost, late or false can only make a machine read too late or too often.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// Five numbers of 8 bytes, and a flag.
 const BODY_BYTES: usize = 41;
@@ -87,6 +88,10 @@ pub trait HintSocket {
     /// Sends any other datagram. Never blocks, and may lose it.
     fn send_once(&self, to: SocketAddr, datagram: &[u8]);
 
+    /// Keeps the cores of the machine's ranks busy for this `time` from now and no longer, so that pings meet the delays that
+    /// spikes will.
+    fn keep_cores_busy(&self, _time: Duration) {}
+
     /// Takes a datagram that has arrived, if there is one, and gives the number of bytes that it filled.
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize>;
 
@@ -102,6 +107,10 @@ impl<S: HintSocket> HintSocket for Option<S> {
 
     fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
         self.iter().for_each(|socket| socket.send_once(to, datagram));
+    }
+
+    fn keep_cores_busy(&self, time: Duration) {
+        self.iter().for_each(|socket| socket.keep_cores_busy(time));
     }
 
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {

@@ -65,7 +65,8 @@ impl Machine {
         f64::from(self.ranks * self.threads.max(1)) / f64::from(self.cores_used())
     }
 
-    pub(crate) fn cores_used(&self) -> u32 {
+    /// How many cores its ranks keep busy.
+    pub fn cores_used(&self) -> u32 {
         (self.ranks * self.threads.max(1)).min(self.cores).max(1)
     }
 

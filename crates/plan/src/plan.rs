@@ -197,8 +197,8 @@ impl Plan {
         self.costs.latency_s
     }
 
-    /// How many times as long the rest of the run was forecast to take on all machines, if this plan has chosen among them by
-    /// their measured delays.
+    /// How many times as long the rest of the run was forecast to take on all machines, if this is a launch's first plan and
+    /// has chosen among them by their measured delays.
     pub fn gain_over_all_machines(&self) -> Option<f64> {
         self.gain_over_all
     }

@@ -26,11 +26,11 @@ const NOISY: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(3)
 /// Between those bounds it gets this share of the time that the run may lose to late messages. That is reckoned as the delay
 /// of one message in a hundred, once in a usual lookahead between areas. Late messages may have yet to show, so that delay is
 /// taken to be no less than [`LEAST_TAIL`].
-const SHARE_OF_WAITING: f64 = 0.01;
+const SHARE_OF_WAITING: f64 = 0.005;
 const USUAL_LOOKAHEAD: f64 = 20.0;
 const LEAST_TAIL: Duration = Duration::from_millis(2);
 /// It also gets this share of the time of a save, since the plan for a large state is dear to correct.
-const SHARE_OF_A_SAVE: f64 = 0.05;
+const SHARE_OF_A_SAVE: f64 = 0.025;
 
 /// What depends on the plan.
 #[derive(Clone, Copy, Debug)]

@@ -14,13 +14,14 @@ mod pinger;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ranvier_plan::{DelayHistogram, Delays};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub(crate) use self::measurement::{Measurement, Stakes};
-use self::pinger::Pinger;
+use self::pinger::{LEASE, Pinger};
 use crate::{HintKey, HintSocket, Process};
 
 /// No datagram is longer than this, so that none is split on its way.
@@ -118,6 +119,7 @@ impl Pings {
                 self.pinger.take_if(|pinger| pinger.leader != leader);
                 let pinger = self.pinger.get_or_insert_with(|| Pinger::new(leader, peers, now));
                 pinger.renew(now);
+                socket.keep_cores_busy(LEASE);
                 sender.send(from, leader, Message::Report(pinger.histograms(now)));
             }
             Message::Ping(number) => {
@@ -129,7 +131,11 @@ impl Pings {
                     pinger.note_pong(from.id, number, clock_us, now);
                 }
             }
-            Message::Stop => _ = self.pinger.take_if(|pinger| pinger.leader == leader),
+            Message::Stop => {
+                if self.pinger.take_if(|pinger| pinger.leader == leader).is_some() {
+                    socket.keep_cores_busy(Duration::ZERO);
+                }
+            }
             Message::Report(histograms) => {
                 if let Some(measurement) = self.measurement.as_mut().filter(|_| leader == to) {
                     measurement.note_report(from.id, histograms);

@@ -19,6 +19,9 @@ const MEMORY_SHARE: f64 = 0.75;
 const MOST_SETBACKS: usize = 2;
 /// Once a run has begun, another number of machines must promise this much, since their delays were measured a while ago.
 const DOUBT: f64 = 0.1;
+/// Machines that stand by are called back only if the others compute for this share of the measured time. A play knows only
+/// the delays from before the run, and on real machines it promised gains that the waiting then ate.
+const BUSY_SHARE: f64 = 0.7;
 /// The best layouts for each number of machines are played this many times as long as the others.
 const CLOSER_LOOK: f64 = 4.0;
 
@@ -39,7 +42,7 @@ impl RunForecaster<'_> {
         };
         let (mut best, mut on_all_s, mut setbacks) = (None::<(f64, Layout)>, None, 0);
         let mut last_working = usize::MAX;
-        for count in counts(all.len()) {
+        for count in counts(self.most_machines()) {
             // A plan may leave machines idle by itself, and would then be made again.
             if count >= last_working {
                 continue;
@@ -61,7 +64,7 @@ impl RunForecaster<'_> {
         }
         let plan = best.map(|(run_s, layout)| {
             let mut plan = Plan::of(&self.mean, layout, options);
-            plan.gain_over_all = on_all_s.map(|it| it / run_s);
+            plan.gain_over_all = on_all_s.filter(|_| self.held.is_empty()).map(|it| it / run_s);
             plan
         });
         plan.filter(|plan| memory.fits(plan)).unwrap_or_else(|| self.best_plan_on_all(options, memory))
@@ -79,6 +82,20 @@ impl RunForecaster<'_> {
         let memory = if places.len() < self.mean.machines.len() { &room } else { memory };
         let plan = search(&self.on(&subset.machines, &held), memory);
         memory.fits(&plan).then(|| subset.widened(&plan.layout))
+    }
+
+    /// How many machines may work. If those that hold all neurons now compute for less than [`BUSY_SHARE`] of a step, it is no
+    /// more than they are.
+    fn most_machines(&self) -> usize {
+        let all = self.mean.machines;
+        if self.held.is_empty() || !self.orphans().is_empty() {
+            return all.len();
+        }
+        let present = self.layout(self.held.to_vec());
+        let working = present.working_machine_count(all);
+        let computing_s =
+            self.mean.machines_s(&self.mean.ranks_s(&present)).iter().sum::<f64>() / working as f64;
+        if computing_s < BUSY_SHARE * self.mean.step_s(&present) { working } else { all.len() }
     }
 
     /// The places of all machines: first those that have neurons now, and then by their lateness for their power.
@@ -127,8 +144,9 @@ impl Plan {
             RunForecaster { effort: CLOSER_LOOK, ..outlook.forecaster(graph, groups, machines, held) };
         let ranking = judge.ranking(usual);
         let now = BTreeSet::from_iter(held.iter().map(|it| forecaster.hosts[it.rank as usize])).len();
+        let most = judge.most_machines();
         let counts = [now - now / 4, now, now + 1, now + now / 3, 2 * now];
-        let counts = BTreeSet::from_iter(counts.map(|count| count.clamp(1, machines.len())));
+        let counts = BTreeSet::from_iter(counts.map(|count| count.clamp(1, most)));
         let layouts = counts.into_iter().filter_map(|count| {
             judge.layout_on(&ranking[..count], memory, |subset, memory| {
                 Self::search(&subset.mean, subset.held, moving, options, memory)

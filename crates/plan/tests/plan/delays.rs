@@ -125,6 +125,22 @@ fn the_balancer_does_not_call_late_machines_back() {
 }
 
 #[test]
+fn it_calls_idle_machines_back_only_if_the_others_mostly_compute() {
+    let network = example("halvard-small");
+    let used_after = |stall_s: f64| {
+        let mut world = World::new(&network, machines(16, 1, 8, 8), 2e-3);
+        world.plan = plan(&network, &members(16, 0.01), &Unlimited);
+        let before = working(&world.plan);
+        // The work turns out to be thirty times what was foretold.
+        (world.speeds, world.round_trip_s) = (vec![1.0 / 30.0; 16], 2e-3 + stall_s);
+        world.run(200.0);
+        (before, working(&world.plan))
+    };
+    let [computing, waiting] = [0.0, 0.2].map(used_after);
+    assert!(computing.1 > computing.0 && waiting.1 <= waiting.0, "{computing:?} {waiting:?}");
+}
+
+#[test]
 fn a_plan_for_many_machines_is_quicker_for_leaving_the_late_ones_out() {
     let plan = plan(&example("halvard-full"), &members(300, 0.3), &Unlimited);
     assert!(late_workers(&plan) == 0 && working(&plan) > 16, "{} work", working(&plan));

@@ -4,6 +4,7 @@ pub mod address;
 mod allocator;
 mod identity;
 pub mod knock;
+pub mod load;
 mod program;
 mod system;
 mod threads;

@@ -23,6 +23,7 @@ use super::recompute::take_part;
 use super::{Launch, Resident};
 use crate::control::{Setup, ToController, TraceFile};
 use crate::host::knock::Door;
+use crate::host::load::ArtificialLoad;
 use crate::host::{self, address};
 use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
@@ -246,7 +247,8 @@ impl Launch {
         process.network.shared_addresses = shared_addresses.to_vec();
         // A machine that finds no port for hints does without them.
         let door = Door { id: process.id, store: store.clone() };
-        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts, door).ok();
+        let load = ArtificialLoad::new(resources.machine.cores_used());
+        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts, door, load).ok();
         let hint_socket = (!self.is_alone()).then(bind).flatten();
         process.hint_address = hint_socket.as_ref().and_then(UdpHintSocket::address);
         process.knock_address = self.is_alone().then(|| self.cluster.knock_address(process.id)).flatten();

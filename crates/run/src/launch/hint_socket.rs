@@ -4,6 +4,7 @@
 //! second thread repeats the last hints meanwhile, so that other machines do not take this one for dead. That thread
 //! stops if the whole process is paused, and it gives up after the store's timeout, in case the protocol hangs.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -17,6 +18,7 @@ use ranvier_epoch::{Hint, HintKey, HintSocket, Timeouts};
 use tokio::net::UdpSocket;
 
 use crate::host::knock::Door;
+use crate::host::load::ArtificialLoad;
 
 /// Holds a round of hints from thousands of machines while the leader is busy. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
@@ -25,6 +27,7 @@ pub struct UdpHintSocket {
     sender: Arc<Sender>,
     receiver: UdpSocket,
     door: Door,
+    load: RefCell<ArtificialLoad>,
 }
 
 struct Sender {
@@ -43,6 +46,7 @@ impl UdpHintSocket {
         ports: Option<RangeInclusive<u16>>,
         timeouts: Timeouts,
         door: Door,
+        load: ArtificialLoad,
     ) -> io::Result<Self> {
         let choices: Vec<_> = ports.unwrap_or(0..=0).map(|port| SocketAddr::new(ip, port)).collect();
         let socket = std::net::UdpSocket::bind(&choices[..])?;
@@ -54,7 +58,7 @@ impl UdpHintSocket {
         thread::Builder::new()
             .name("hints".to_owned())
             .spawn(move || repeat_while_busy(&repeater, timeouts))?;
-        Ok(Self { sender, receiver, door })
+        Ok(Self { sender, receiver, door, load: load.into() })
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -99,6 +103,10 @@ impl HintSocket for UdpHintSocket {
 
     fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
         self.sender.socket.send_to(datagram, to).ok();
+    }
+
+    fn keep_cores_busy(&self, time: Duration) {
+        self.load.borrow_mut().last_for(time);
     }
 
     fn try_receive(&self, buffer: &mut [u8]) -> Option<usize> {
