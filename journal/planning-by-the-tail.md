@@ -78,6 +78,20 @@ The engine was that of 3e61681d, but for the last two rows, whose plastic path w
 
 The regions gain least, since their delays are long and their work filled the ten cores. Planning for 32 machines takes 0.2 to 1.3 s of one core, which is now shared among all, and for 1,000 machines and 32 areas it takes 2 s.
 
+## Fresh seeds: the aim of twice the speed is mostly missed
+
+The same hosts ran 1.5 biological seconds of models that nothing had been tuned for, twice at a harshness of 4 and once at 0. The new build has the quicker engine too, which accounts for the regions' gain. All digests were equal.
+
+| model | harshness 4: 3e61681d | new | foretold | machines, old and new | harshness 0: 3e61681d | new |
+|---|--:|--:|--:|--:|--:|--:|
+| `halvard-small` | 12.2, 8.4 | 2.4, 2.8 | 2.5, 2.4 | 16 or 8; 4 | 1.9 | 1.9 |
+| 16 regions with a rule as equations | 2.8, 2.7 | 1.6, 2.0 | 1.6, 1.7 | 16; 16 | 3.3 | 1.9 |
+| 20 areas that learn, 60,000 neurons | 1.5, 1.6 | 1.8, 1.7 | 1.2, 1.2 | 16; 12 | 1.6 | 1.5 |
+| 6 areas that learn, 60,000 neurons | 6.6, 6.4 | 6.4, 7.7 | 3.9, 3.9 | 8; 6 or 7 | 3.4 | 3.4 |
+
+The 20 areas take as long without any delay, so ten cores are their limit and no choice of machines could gain. The 6 areas gain nothing either, although delays double their time, and we have not found out why.
+Sixteen hosts on ten cores are slower than `plan` takes them to be, so its error here says little: with no delay it foretells a quarter to a half of the time. This should be repeated with two cores for each host.
+
 ## On real machines
 
 [The first runs on 32 machines](where-the-time-goes.md) missed both targets, and showed three faults. **The remedies have not run on real machines.**
