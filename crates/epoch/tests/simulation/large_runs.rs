@@ -9,8 +9,10 @@ use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
-use crate::schedule::{BY_CLOCK, Story, play_with};
-use crate::seeded::seeds;
+use crate::schedule::{
+    BY_CLOCK, CHANGES, DRIFT, RARE_COMMITS, REPLACEMENTS, SHORT_WINDOWS, Story, play_with,
+};
+use crate::seeded::{assert_no_breaches, seeds};
 use crate::world::{Physics, World, scenario};
 
 const QUICK: Physics = Physics { build: Duration::from_millis(500), ..CLUSTER };
@@ -168,6 +170,16 @@ fn machines_that_are_lost_together_cost_one_epoch_whose_reason_counts_them() {
             assert_eq!(sizes(world).await, [100, 100 - victims.len()]);
             let reason = reasons(world).await.remove(1);
             assert!(reason.ends_with(&format!(", and {} more were lost", victims.len() - 1)), "{reason}");
+        });
+    }
+}
+
+#[test]
+fn fault_schedules_of_every_family_keep_the_promises_if_two_machines_count_as_a_large_run() {
+    const OWN_SEEDS: u64 = 40_000_000;
+    for family in [0, SHORT_WINDOWS, BY_CLOCK, CHANGES, REPLACEMENTS, DRIFT, RARE_COMMITS] {
+        assert_no_breaches(family + OWN_SEEDS, 300, |seed| {
+            play_with(2..=5, seed, None, async |story| story.settings.large_run_machines = 2)
         });
     }
 }

@@ -239,8 +239,6 @@ pub fn play_story<T>(
             pattern: [Pattern::Hub, Pattern::Mesh, Pattern::Auto][rng.usize(..3)],
         },
         log_checkpoint_interval: 1 + seed % 5,
-        // A third of the schedules take the ways of a large run.
-        large_run_machines: if (seed / 7).is_multiple_of(3) { 2 } else { 16 },
         ..Settings::new(physics.until, WindowLength::fixed(rng.u32(4..20)))
     };
     if seed >= BY_CLOCK && !(seed >= CHANGES && seed % 2 == 1) {
