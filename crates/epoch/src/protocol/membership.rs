@@ -334,7 +334,12 @@ impl Membership {
                 known.report(Event::Progress { step, waiting_for });
             }
             (RankEvent::Effort { rank, effort, .. }, Some(_)) => {
-                _ = known.heartbeat.efforts.insert(rank, effort)
+                known.heartbeat.efforts.insert(rank, effort);
+                // A machine that has just paused may do so again before its next regular heartbeat, and the leader cannot
+                // judge it without its efforts. In a large run that could be all machines at once.
+                let has_just_paused =
+                    known.detector.since_own_pause().is_some_and(|it| it < known.intervals().heartbeat);
+                known.news.is_unwritten |= has_just_paused && !known.is_large_run();
             }
             (RankEvent::LinkBroken { peer, .. }, Some(current)) => {
                 let was_whole = !current.has_broken_inner_link(&known.heartbeat);

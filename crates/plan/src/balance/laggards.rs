@@ -93,8 +93,10 @@ impl Balancer<'_> {
             _ => self.resharing(&case).or(without)?,
         };
         let Remedy { mut plan, laggards, saving, move_s } = remedy;
-        // A smaller share is quickly given, but if the slowness is only a spell it has to be taken back too.
-        let moves = if laggards.is_empty() && saving.since_s < LONGEST_SPELL_S { 2.0 } else { 1.0 };
+        // If the fault is only a spell, a dear move has to be taken back too. Spells do not stop a machine altogether.
+        let has_paused = laggards.iter().any(|&it| window.quiet_s(it) < saving.since_s);
+        let may_be_spell = is_dear && !has_paused && saving.since_s < LONGEST_SPELL_S;
+        let moves = if may_be_spell { 2.0 } else { 1.0 };
         let is_due = saving.total_s >= self.price_s(present, &laggards, moves * move_s)
             && saving.each_step_s * self.rest.len() as f64 >= REPAYMENT / 2.0 * move_s;
         laggards.iter().for_each(|&it| probation::begin(&mut plan.machines[it], saving.total_s + move_s));

@@ -294,7 +294,7 @@ impl RunForecaster<'_> {
     /// How long it takes until a few machines have handed over all their segments, which are `leaving`, for a new `layout`.
     pub fn emptying_s(&self, leaving: &[Segment], layout: &Layout) -> f64 {
         let building_s = self.building_s(&self.burdens_by_rank(&self.new_in(layout)));
-        2.0 * (building_s + sending_s(&self.by_machine(&self.burdens_by_rank(leaving))))
+        building_s + sending_s(&self.by_machine(&self.burdens_by_rank(leaving)))
     }
 
     fn building_s(&self, ranks: &[Burden]) -> f64 {

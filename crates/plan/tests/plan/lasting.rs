@@ -100,8 +100,8 @@ fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
     let (stall_s, quick) =
         (1.5 * world.busy_s()[0], Vec::from_iter((0..32).filter(|it| ![15, 28].contains(it))));
     (world.stalls_s[15], world.stalls_s[28]) = (stall_s, stall_s);
-    // They cost a fifth of the time, and their move is forecast to take 14 s.
-    assert_eq!((world.run(80.0), world.machines_used()), (1, quick));
+    // They cost a fifth of the time, and it may be a spell until it has lasted 45 s.
+    assert_eq!((world.run(60.0), world.machines_used()), (1, quick));
     assert!(world.moves[0].1 < 0.1, "{:?}", world.moves);
     let next =
         world.balancer.plan_after_loss(&without(&world.plan, 31).0, &world.plan, 10_000, 90_000, &Unlimited);
