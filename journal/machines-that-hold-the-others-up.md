@@ -32,8 +32,10 @@ A remedy is due when it would have saved its own cost, had it been taken at the 
 - **A replacement comes first,** a machine that stands by or a `--spare`. The spare becomes a member in the same handover.
 - **A smaller share is tried only for plain slowness.** We first let the forecast choose. On real processes it gave a machine that paused a tenth of its share, and the run stayed four times slower.
   Where moves are cheap, doing without a machine at once made steady runs on noisy machines change their plan up to 13 times in 330 s, so there the challengers go first.
-- **A smaller share of dear neurons must have paid for two moves,** unless the slowness has lasted 45 s. At the price of one, a fault that wandered among 16 machines every 20 to 40 s cost 6% more than never moving.
+- **A dear move must have paid twice,** unless the fault has lasted 45 s or the machine has stood still. A fault that wandered among 16 simulated machines every 20 to 40 s first cost 6% more than never moving.
+  The second price alone changed nothing, since a smaller share was credited with the waiting for all machines that it relieved at all. With each credited only for its own relief, it cost 2%.
 - **Probation.** A machine that stands by shows only its pauses, which its own clock notices. Whether it is still slow shows only at work. So the time doubles with each relapse.
+  A machine also tells of its own probation, since one that was paused while an epoch was formed came back as a newcomer and got work.
   The quarantine of a machine that fell silent now also waits for that quiet. It is otherwise as it was, since it deals with losses and not with waiting.
 
 ## Where the time went, on real processes
@@ -46,6 +48,7 @@ The rule itself was the smaller part. These are single runs of 60,000 neurons th
 | ranks tell of their effort as soon as they have begun, not after 2 s | the first measurement at 6.5 s, not 10 |
 | the balancer may put off its rest while a rank is held up | it had rested for up to 5.6 s between two looks |
 | for such a move the ranks stop at once | 1 s from the decision to the log, not 13. They had proposed a step twice as far ahead as the slowest answer takes, and the pauses made the answers slow |
+| a machine tells of its effort as soon as it wakes | 9.5 and 11.3 s to the log, against 11.4: within the noise |
 | the giver copies its neurons once | the move takes 0.8 s and not 2.1, with the pauses ended. See below |
 
 ## What a move is made of

@@ -332,6 +332,11 @@ impl Epoch {
         listeners.flat_map(|at| at.ports.iter().map(|&port| SocketAddr::new(at.ip, port))).collect()
     }
 
+    /// What the plan knows of the member with this `id`.
+    pub(crate) fn planned_machine(&self, id: u64) -> Option<&ranvier_plan::Machine> {
+        self.metadata.plan.as_ref()?.machines().get(self.place_of(id)?)
+    }
+
     pub(crate) fn first_schedule(&self) -> Schedule {
         let ends = self.metadata.recovery.as_ref().map(|recovery| recovery.ends.clone());
         let ends = ends.unwrap_or_else(|| Vec::from_iter(self.metadata.runaway_end));

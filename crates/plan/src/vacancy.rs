@@ -74,7 +74,7 @@ impl Plan {
     }
 
     /// The layout in which each of the `members` without a place fills the latest vacancy of a machine like it, and the
-    /// vacancies that are left. `None` if one finds none, if that would only relieve another member, or if neurons lack an owner.
+    /// vacancies that are left. `None` if one finds none or is on probation, if that would only relieve another member, or if neurons lack an owner.
     pub(crate) fn with_vacancies_filled(
         &self,
         members: &[(Machine, Option<usize>)],
@@ -85,6 +85,9 @@ impl Plan {
         held.iter().for_each(|it| are_to_work[hosts[it.rank as usize]] = true);
         let size = |it: &Machine| (it.ranks, it.cores_used());
         for newcomer in (0..members.len()).filter(|&nth| members[nth].1.is_none()) {
+            if machines[newcomer].is_on_probation() {
+                return None;
+            }
             let vacancy =
                 left.remove(left.iter().rposition(|it| size(&it.machine) == size(&machines[newcomer]))?);
             held = vacancy.filled_by(ranks[newcomer].start, &held);

@@ -60,10 +60,8 @@ impl<'a> MemberSelection<'a> {
         selection.reserve.sort_by_key(|spare| !view.is_member(spare.id()));
         // A machine that has held the others up stays a member, and a spare may work in its place.
         let was_relieved = |it: &&&Heartbeat| {
-            let planned = view
-                .epoch
-                .and_then(|epoch| epoch.metadata.plan.as_ref()?.machines().get(epoch.place_of(it.id())?));
-            planned.is_some_and(|machine| machine.probation_s > 0.0)
+            view.epoch.and_then(|epoch| epoch.planned_machine(it.id())).unwrap_or(&it.capacity).probation_s
+                > 0.0
         };
         let relieved = selection.chosen.iter().chain(&selection.reserve).filter(was_relieved).count();
         selection.add_from_reserve(view.settings.machines + relieved);

@@ -88,6 +88,11 @@ impl Knowledge<'_> {
         (self.heartbeat.number, self.heartbeat.unix_ms) = (self.heartbeat.number + 1, unix_ms);
         self.heartbeat.run_size = self.run_size();
         self.heartbeat.since_pause = self.detector.since_own_pause();
+        // A machine that pauses may miss an epoch, and must not come back as a newcomer without its probation.
+        if let Some(planned) = self.log.epoch.as_ref().and_then(|epoch| epoch.planned_machine(self.id())) {
+            let own = &mut self.heartbeat.capacity;
+            (own.probation_s, own.quiet_s) = (planned.probation_s, planned.quiet_s);
+        }
         let interval = self.news.last_write.map_or(Duration::MAX, |(began, _)| began.elapsed());
         self.news.last_write = Some((Instant::now(), interval));
         if self.news.is_unwritten {
