@@ -65,3 +65,31 @@ A profile of one giver with 170 MB of learnt weights and three heirs, each on on
 
 The giver had copied a lot at a time, for one receiver, to spare fresh memory. Synapses lie by source, so each lot searched every row of its block again, and on one thread, since a lot is smaller than a block.
 Now it makes one copy of all that leaves, on all threads, as a save does. The check for room had always counted three such copies. This has not been timed on real machines, where 54 GB once took 66 s.
+
+## Results
+
+`tools/benchmarks/slow_machine.py`, with four machines of one core and equal digests throughout. Each figure is one run over the same program's calm run, on a host that was busy with other work: calm runs of one model took 15 to 31 s.
+
+| | the calm run, s | pauses for 1.5 s of every 2 | half speed | 3e61681d |
+|---|--:|--:|--:|---|
+| static, seed 7 | 15 | 1.49 | 1.30 | |
+| static, seed 90212 | 23 | 1.36 | 2.45 | 4.61 and 2.10 |
+| learning, seed 73201, 6 s | 15 | 1.82 | 1.67 | about 4, and 1.5 to 1.7 |
+| learning, seed 88117, 15 s | 36 | 1.59 | 1.42 | |
+
+The aims were 1.6 and 1.3. **The first is met except in the shortest run that learns, and the second only once.** The learning rows were taken before a machine that pauses had to pay for only one move.
+
+- A machine that was stopped for 20 ms of every 40 cost 1.53 times. It got a smaller share at 2.5 s and stood by from 6.7 s.
+- With 3 ms added to one machine's messages from the fourth second on, the first learning model took 22 s, and 41 with 3e61681d. That machine stood by from the middle of the run.
+- Under a cloud's recorded delays, on 8 test hosts with a harshness of 4, one short run that learns moved nothing.
+- With a `--spare`, it took a bad machine's place at about 11 s. The times of those runs were lost in the host's noise.
+
+## What stands in the way
+
+- **The first 5 to 13 s.** Efforts reach the leader once a second, the worst window is left out, and then the move has to be earned. The move itself now takes about a second. So the cost is a fixed one, and falls with the length of the run.
+- **A smaller share does not give what the forecast says** to a machine whose core has a rival, which stalls it for milliseconds. In the run of 2.45 times it got two smaller shares and stood by only at 24 s.
+  The kernel's time in the queue could tell the two cases apart sooner, and is no longer used.
+- **Runs without a fault can still move.** One calm run that learns moved once while the host was busy. Seed 90211, whose own activity makes its steps many times slower, moved four times in 280 s. Neither was timed against `--no-replan`.
+- **A late machine behind a hub, or with only one partner,** is charged only if it also computes for longer, pauses, or has a poor link by its pings.
+- A machine that leads goes on leading while it stands by, and its pauses still delay commits.
+- The rule has not run on real machines.
