@@ -41,7 +41,10 @@ fn exercise(model: &Model) {
         Ok(network) => {
             for projection in &network.projections {
                 let delays = network.delay_steps(projection);
-                assert!(network.lookahead_steps(projection) >= 1 && !delays.is_empty());
+                // Only a delay that is written to begin at 0 may be shorter than a step.
+                assert!(
+                    (1 <= *delays.start() || projection.delay_ms.quantile(0.0) == 0.0) && !delays.is_empty()
+                );
                 assert!(*delays.end() <= ranvier_model::MAX_DELAY_STEPS);
                 assert!(projection.weight.quantile(0.3).is_finite());
             }
