@@ -85,6 +85,6 @@ The old build did not run the whole large target here. In 40 s from the launch, 
 - **The long run lost about 14 s to the balancer,** if its first pace would have held. The measurement left out the machines whose hosts took most, and the first 4 biological seconds went at 1.8 s each. The old balancer then gave those machines work again, in two moves that stood still for 1.6 and 4 s, and a second took 3.2 s afterwards.
 - **Measuring and planning cost 2.4 s,** a tenth of the long target.
 - **The smaller state halved the long run's save,** from 13 s to 7.
-- **In the large run the measurement found nothing to report,** although three working machines lost 1.4 to 1.8 cores each. Their engines took 1.4 times the median, and they ended 27% of all waits.
+- **In the large run the measurement missed three bad machines,** which then lost 1.4 to 1.8 cores each. We first took the lack of its notice for a failed measurement, but only the notice had been lost. The engines of those three took 1.4 times the median, and they ended 27% of all waits.
   Messages between idle machines do not show what a host takes from a busy one. `plan` foretold 6.5 s a biological second from that store, and the run took 22.
 - The loss cost 14 s, with 4.3 biological seconds to replay. The store was slower than before, and the last save took 94 s.
