@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use ranvier_model::{Model, Network, arbitrary};
+use ranvier_model::{Distribution, Model, Network, Value, arbitrary};
 use serde_json::{Value as Json, json};
 
 use crate::EVERY_FEATURE;
@@ -42,9 +42,11 @@ fn exercise(model: &Model) {
             for projection in &network.projections {
                 let delays = network.delay_steps(projection);
                 // Only a delay that is written to begin at 0 may be shorter than a step.
-                assert!(
-                    (1 <= *delays.start() || projection.delay_ms.quantile(0.0) == 0.0) && !delays.is_empty()
-                );
+                let begins_at_0 = match &projection.delay_ms {
+                    Value::Drawn(Distribution { bounds: [0.0, _], .. }) => true,
+                    delay => delay.quantile(0.0) < 1e-6 * network.dt_ms,
+                };
+                assert!((1 <= *delays.start() || begins_at_0) && !delays.is_empty());
                 assert!(*delays.end() <= ranvier_model::MAX_DELAY_STEPS);
                 assert!(projection.weight.quantile(0.3).is_finite());
             }
