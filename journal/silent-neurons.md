@@ -106,3 +106,6 @@ A profile at a quieter time gave 1.4 ns to the loop, which seven columns in the 
 - **White noise** is Box and Muller's formula in double precision, with a logarithm, a root, a cosine and two words for each number: about 110 operations and two turns of the divider. A cheaper one would change the bits too.
 - **AVX2 has no cheap masked store,** so each column is blended with its old value. Intel's CPUs take three operations for a blend, which makes that a third of the loop there. Two currents took 2.4 times the built-in kernel.
 - **A block costs 0.5 to 1 µs a step** beside its neurons, in a flat profile of locks, clocks and histories. With delays of one step, that is as much as 500 neurons take.
+
+**Memory.** Each block keeps its silent step's trace and profile: 10 kB for `iaf_cond_exp`, and 70 to 95 kB for `hh_psc_alpha`. With 600 populations of two Hodgkin-Huxley neurons a rank took 162 MiB, against 120 before.
+A test of the plan found that, and the plan now counts it. Populations with the same equations could share them.

@@ -148,9 +148,10 @@ impl Neurons {
             Dynamics::RenewalSource(_) => size_of::<f64>(),
             Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => 0,
         };
-        // One copy of the programs is in the network, and one in the block. That counts if populations are small.
+        // One copy of the programs is in the network, and one in the block. The silent step's trace and profile take up to two
+        // more. That counts if populations are small.
         let program_bytes = match &population.dynamics {
-            Dynamics::Equations(model) => 2 * model.compiled.bytes(),
+            Dynamics::Equations(model) => 4 * model.compiled.bytes(),
             _ => 0,
         };
         let state_bytes = StateArrays::bytes_each(population.dynamics.state_variables().len());
