@@ -88,3 +88,8 @@ The old build did not run the whole large target here. In 40 s from the launch, 
 - **In the large run the measurement missed three bad machines,** which then lost 1.4 to 1.8 cores each. We first took the lack of its notice for a failed measurement, but only the notice had been lost. The engines of those three took 1.4 times the median, and they ended 27% of all waits.
   Messages between idle machines do not show what a host takes from a busy one. `plan` foretold 6.5 s a biological second from that store, and the run took 22.
 - The loss cost 14 s, with 4.3 biological seconds to replay. The store was slower than before, and the last save took 94 s.
+
+## With one rule for slow machines
+
+**The question,** written first. The old balancer made the long target slower than the last release. Is that gone with [the one rule](machines-that-hold-the-others-up.md), and with delays that are measured under load?
+Only real hosts take cores away in spells, so it takes the same machines and seeds, with both builds in turn.
