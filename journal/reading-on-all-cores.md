@@ -20,17 +20,19 @@ A batch covers as many steps as gave the wanted number of spikes last time. Each
 
 **What it gains.** `tools/benchmarks/readers-speed.sh` with 300 million spikes of 8 million neurons, on 32 cores of an EPYC. Seconds, as the range of three runs of each build in turn.
 
-| | before (6eb08268) | all cores (ab6e46b0) |
-|---|--:|--:|
-| `statistics` | 14.6 to 21.3 | 5.1 to 5.4 |
-| `spikes` | 8.0 to 8.4 | 3.2 to 3.5 |
-| `verify` | 6.2 to 6.9 | 0.7 to 0.9 |
-| Parquet | 25.0 to 27.2 | 6.0 to 6.9 |
-| SONATA | 9.6 to 16.1 | 8.1 to 11.4 |
-| NWB | 75 to 94 | 30 to 32 |
+| | before (6eb08268) | all cores (ab6e46b0) | batches in pieces (988d9aa0), on a like machine |
+|---|--:|--:|--:|
+| `statistics` | 14.6 to 21.3 | 5.1 to 5.4 | 4.3 to 5.5 |
+| `spikes` | 8.0 to 8.4 | 3.2 to 3.5 | 2.7 to 3.1 |
+| `verify` | 6.2 to 6.9 | 0.7 to 0.9 | 0.3 to 0.5 |
+| Parquet | 25.0 to 27.2 | 6.0 to 6.9 | 5.2 to 5.9 |
+| SONATA | 9.6 to 16.1 | 8.1 to 11.4 | |
+| NWB | 75 to 94 | 30 to 32 | |
+
+**Only `verify` meets the aim.** The others gain three to four and a half times, and SONATA next to nothing.
 
 We had guessed that joining the threads' pieces into one batch would cost 0.5 ns a spike. On 8 cores it was over a third of the one thread's work that the others wait for, since the pieces lie in other cores' caches.
-Rayon also gave the two busy populations, which are neighbours, to one thread. So the large readers now take a batch in its pieces, and each section is a task of its own.
+Rayon also gave the two busy populations, which are neighbours, to one thread. So the large readers now take a batch in its pieces, and each section is a task of its own. That is the last column, and gained only a tenth.
 
 **What is left.** Each spike still passes from one core to another twice: from its section to its steps, and in the statistics on to its neuron's sums. Between those rounds all threads wait for the slowest, and for the next parts to be fetched.
 The next remedy is to note where each section's code stands at the start of each stretch of steps. One thread could then decode, sort and use a stretch by itself. Samples are still read on one thread, since the log does not count them.

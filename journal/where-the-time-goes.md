@@ -92,4 +92,4 @@ The old build did not run the whole large target here. In 40 s from the launch, 
 ## With one rule for slow machines
 
 **The question,** written first. The old balancer made the long target slower than the last release. Is that gone with [the one rule](machines-that-hold-the-others-up.md), and with delays that are measured under load?
-Only real hosts take cores away in spells, so it takes the same machines and seeds, with both builds in turn.
+Only real hosts take cores away in spells, so it takes the same machines and seeds, with both builds in turn. **It has not been run yet.**

@@ -6,7 +6,7 @@ An idle thread takes whole projections of a busy block. No bit of a spike, a wei
 and the columns of [pairing in vectors](pairing-in-vectors.md).
 
 **Where it stands.** A machine's share of a learning network of 4 million neurons is 1.2 to 1.4 times as fast, and small whole runs 1.0 to 1.2 times. **The aim of 2 times is missed.**
-On these cores the C program that set the aim gains only 1.6 to 1.8. Nothing here has been timed on a Zen, where it gained 2.2.
+On these cores the C program that set the aim gains only 1.6 to 1.8. On a Zen it gained 2.2, but [whole runs there](#whole-runs-on-an-epyc) **gain nothing on 8 threads, and lose a quarter on 32.**
 
 ## The problem
 
@@ -119,6 +119,20 @@ Static networks take the same time: 4.4 to 4.6 ns an event on the microcircuit b
 references were counted in each step. Now they are lent only while tasks are open, and it is as fast as before.
 
 52 random models with all four built-in rules, up to 40,000 neurons in a population, axonal delays and three step sizes gave the spikes and weights of 3e61681d. Each was stopped at a random time and went on with other threads and ranks.
+
+## Whole runs on an EPYC
+
+An idle machine of 32 cores, and seeds that nobody had seen. Seconds from the launch to the last commit, for three runs of each build in turn. All digests of the spikes were equal.
+
+| | 3e61681d | 988d9aa0 |
+|---|--:|--:|
+| built-in rules: `learning.py 640211`, 300,000 neurons, 2 s, 32 threads | 7.85, 7.39, 6.56 | **10.37, 8.40, 9.10** |
+| built-in rules: `learning.py 730954`, 125,000 neurons, 2 s, 8 threads | 7.53, 8.59, 7.48 | 9.75, 7.11, 7.96 |
+| a user's rule: `memory.py 318777`, 16 regions, 4 s, 32 threads | 6.15, 6.17, 5.57 | 4.29, 3.18, 3.60 |
+| a user's rule: `memory.py 905113`, 3 regions, 4 s, 8 threads | 2.48, 2.23, 2.25 | 1.68, 1.39, 1.59 |
+| static: `family.py 452908`, a million neurons, 1 s, 32 threads | 5.95, 5.38, 5.43 | 6.24, 5.51, 6.23 |
+
+The first row is a regression, and the last may be a small one. Neither has been traced. Everything above was tuned on 8 threads of another processor, so the first things to try are narrower blocks, and no helping.
 
 ## What still stands in the way
 
