@@ -27,7 +27,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-brian-scripts bench-encryption bench-mpi wheel test-install build package
+.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-brian-scripts bench-coupling bench-encryption bench-mpi wheel test-install build package
 
 demo: build
 	rm -rf scratch/demo
@@ -88,7 +88,7 @@ test-brian: package $(BRIAN)/examples
 # where `make package` puts its native module. Only Brian's source distribution has the examples.
 $(BRIAN)/examples:
 	$(PYTHON) -m venv $(BRIAN)
-	$(BRIAN)/bin/pip install --quiet brian2==$(BRIAN_VERSION) 'numpy<2.3' matplotlib pandas pytest pytest-xdist scipy tqdm
+	$(BRIAN)/bin/pip install --quiet brian2==$(BRIAN_VERSION) 'numpy<2.3' matplotlib pandas pyarrow pytest pytest-xdist scipy tqdm
 	echo $(CURDIR)/python > $$(echo $(BRIAN)/lib/python*/site-packages)/ranvier.pth
 	$(BRIAN)/bin/pip download --quiet --no-deps --no-binary brian2 --dest $(BRIAN) brian2==$(BRIAN_VERSION)
 	tar --extract --file $(BRIAN)/brian2-$(BRIAN_VERSION).tar.gz --directory $(BRIAN) --strip-components 1 brian2-$(BRIAN_VERSION)/examples
@@ -155,7 +155,7 @@ docs: package
 pages: package
 	$(BIN)/python -m tools.docs.pages
 
-# The pictures of the README, the tutorial and the gallery, from real runs.
+# The pictures of the tutorial and the gallery, from real runs.
 pictures: package
 	$(BIN)/python -m tools.docs.pictures
 
@@ -168,6 +168,9 @@ bench: build package
 # It takes a C++ compiler.
 bench-brian: build $(BRIAN)/examples
 	$(BRIAN)/bin/python -m tools.benchmarks.bench_brian $(ARGS)
+
+bench-coupling: build package $(BRIAN)/examples
+	$(BIN)/python -m tools.benchmarks.bench_coupling --brian-python $(BRIAN)/bin/python $(ARGS)
 
 bench-brian-scripts: package $(BRIAN)/examples
 	$(BRIAN)/bin/python -m tools.benchmarks.brian_scripts $(BRIAN)/examples $(ARGS)

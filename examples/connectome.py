@@ -2,7 +2,7 @@
 """Which neurons of a connectome carry a response? Trials with and without silencing tell.
 
 The neurons and the protocol are those of the fly's brain by Shiu et al. (2024). The connectome is a random
-stand-in with as many edges for each neuron. For a real one, give `brain` the columns of its table.
+substitute with as many edges for each neuron. For a real one, give `brain` the columns of its table.
 """
 
 from pathlib import Path

@@ -20,7 +20,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A script's changes reach its ranks as edits, or as a whole model](a-script-and-its-ranks.md)
 - [A CI that builds twice, and runs its suites side by side](a-quicker-ci.md)
 - [A script's own functions run untouched](a-scripts-functions-run-untouched.md)
-- [The fronts and the readers are tested on both sides of each threshold of size](both-sides-of-each-threshold.md)
+- [The interfaces for NEST and PyNN, and the readers, are tested on both sides of each threshold of size](both-sides-of-each-threshold.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
 ### The engine
@@ -38,10 +38,14 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A rank loads whole blocks](loading-by-blocks.md)
 - [State is saved as named columns](state-as-named-columns.md)
 - [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md) (its layout in memory was replaced)
-- [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md)
+- [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md) (its rule for cutting a share was replaced)
+- [Learning on an EPYC: blocks that are cut for a hot spot, and a save on several threads](plasticity-on-an-epyc.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
 - [A user's own rule keeps its traces with the neurons](own-rules.md)
+- [Synapses act on a clock through one mechanism, the pass](passes.md)
+- [A target's decaying traces are computed again, and not kept for each step](replaying-traces.md)
+- [A value for each synapse is a column of its list](values-for-each-synapse.md)
 - [A synapse has one invariant](a-synapses-invariant.md)
 - [Switching `learning` is an event](switching-learning.md)
 - [A chain of equations has a second form, which keeps its digits](chains-of-equations.md)
@@ -62,6 +66,8 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 ### Plans and exchange
 
 - [A delay of 0 acts at the beginning of the next step](a-delay-of-0.md)
+- [A synapse reads its source from a ring of recent values](reading-the-source.md), for gap junctions and rates
+- [The values of coupled neurons go straight to those who subscribe](values-between-ranks.md), and a loss is a rollback
 - [One more step of lookahead](extra-step-of-lookahead.md)
 - [Finding groups, and routing between them](finding-groups.md) (its search over groupings was replaced)
 - [Routes on a sheet: far spikes are filed later](routes-on-a-sheet.md)
@@ -70,6 +76,11 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Tracing real rounds, and a thread that moves the spikes](progress-thread.md)
 - [Refine the plan by measured time, and try how many machines help](refining-plans.md) (its filter and its rule for moving were replaced)
 - [Planning by the tail of the delays](planning-by-the-tail.md)
+- [How many machines should work](how-many-machines.md)
+- [Cores that stay awake](cores-that-stay-awake.md)
+- [Twins: two machines for each slice](twins.md)
+- [Planning in proportion to the model and the machines](planning-in-proportion.md)
+- [Areas that short delays join share a machine](partitioning-by-delays.md)
 - [One rule for a machine that holds the others up](machines-that-hold-the-others-up.md)
 - [Pools of a few machines](pools.md) (its rules for machines that stall were replaced)
 - [One regression explains the ranks' times](one-regression.md), and timings without a commit
@@ -99,6 +110,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [S3: failing over without a fixed timeout](s3-gateways.md)
 - [Saving at the rate of the disk, and seldom](saving-at-the-disks-rate.md)
 - [A saved state's doubles are narrowed](narrow-doubles.md)
+- [The last steps of a trace are saved as the errors of a prediction](saving-traces.md)
 - [A machine limits its uploads by the delay of its heartbeats](limiting-uploads.md)
 - [A frozen client stalls CephFS](cephfs.md)
 - [A clock that is hours off](clocks-that-disagree.md)
@@ -107,6 +119,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A machine is a protocol without I/O, and a driver](protocol-and-driver.md)
 - [Hints over direct links, or the store alone?](hints.md)
 - [Control of a thousand machines](a-thousand-machines.md)
+- [One machine creates the run](one-creator.md)
 - [Windows by the clock](windows-by-the-clock.md)
 - [Output streams through the machine, in pieces](streaming-windows.md)
 - [Neurons move without a save](moving-without-a-save.md)
@@ -141,11 +154,13 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A change between runs is a record with the whole new model](changes-between-runs.md)
 - [An input is an edit of the model, and no part of the state](editing-in-place.md)
 - [The weights of a list are state, once anything has set them](weights-of-lists-are-state.md)
+- [Lists are read in columns, and arrays of weights stay out of the model](quick-lists.md)
 - [A script steers ranks that stay alive, and keeps what is not yet committed](staying-alive.md)
 - [All that a script gives after its last step is stored](after-the-last-step.md)
 - [A machine says that it was stopped, and a long wait says what it is for](stops-and-stalls.md)
 - [The PyNN backend](pynn-backend.md)
 - [Brian's own statements run in the engine, with its step cut before the synapses](brian-device.md)
+- [The device for Brian works out where to cut a step, and unfolds the synapses that the engine cannot express](brian-phases.md)
 - [NEST's scripts run through a front that keeps NEST's picture of the network](nest-scripts.md)
 - [NEST's synapses and neurons, key by key](nests-synapses-and-neurons.md)
 - [No known difference from NEST is silent](differences-from-nest.md)
@@ -158,6 +173,9 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [The rate limit looks back over short windows](rate-limit.md) (with a large state, a commit no longer ends each stretch that it judges)
 - [The rate limit forces no save of a large state](rate-limit-without-saves.md)
 - [A script's rate limit is judged only where a stretch ends](verdicts-at-stretch-ends.md)
+- [Waiting for a silent source](waiting-for-a-silent-source.md) (why lazy equations can name their time constants)
+- [Weights at spikes](weights-at-spikes.md) (a `weight_recorder` that does not stop the run)
+- [What ordinary users met](what-ordinary-users-met.md) (own models in NEST scripts, recorders, backups, passing errors and paging for a fork)
 
 ### A lab's many runs
 
@@ -187,11 +205,13 @@ The present figures are in [the manual](../docs/performance.md), and the present
 - [Measurements on one machine](measurements/one-machine.md)
 - [Measurements of many processes](measurements/many-processes.md)
 - [Measurements on many machines](measurements/many-machines.md)
+- [Distances between Ranvier's distributions and NEST's](measurements/distances-from-nest.md)
 - [What the fixes since dba2d284 cost](what-the-fixes-of-numerics-8-cost.md)
 - [A quarter of the learning target, on real machines](a-quarter-of-the-target.md)
 - [Machines in lock step](lock-step.md)
 - [The whole learning target, on real machines](the-whole-target.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [Why the engine is slower in a run on real machines than alone](the-engine-on-real-machines.md)
 
 ### Promises and faults
 
@@ -200,6 +220,7 @@ The present figures are in [the manual](../docs/performance.md), and the present
 - [The promises as they stood with the store's format 3](promises-at-format-3.md)
 - [Checking the fourth design from outside](checking-the-fourth-design.md)
 - [The promises under faults, before and during the fixes of format 4](promises-at-format-4.md)
+- [The promises under faults, with the store's format 6](promises-at-format-6.md)
 - [Checking recovery by replay from outside](checking-recovery.md)
 - [Checking the upgrade to format 4 and numerics 7](checking-the-upgrade.md)
 - [Checking the tests that were loosened or deleted](checking-changed-tests.md)

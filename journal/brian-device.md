@@ -62,11 +62,11 @@ A network of 200,000 neurons and 2 billion synapses, with strings for its weight
 | philshiu/Drosophila_brain_model, 127,000 neurons and 15 million synapses | runs, a trial of 1 s in 7 s on 4 cores |
 | KaliLab/ca3net | its learning and its network run. We gave them spike trains of our own, and shorter times |
 | wimmerlab/flexcat-spiking | both networks run. The one with a `network_operation` was shortened to 1 s, and took 14 s, against 11 s in Brian's NumPy mode |
-| mariasacha/paper_pipeline_hub, k47h4/interneuron_circuits_plasticity | not run: they have `(summed)`, and the second has a linked variable |
+| mariasacha/paper_pipeline_hub | its network of 10,000 neurons runs, with a `(summed)` variable. Its two rates over 1 s were 2.3 and 6.2 Hz, and in Brian's C++ mode, with other synapses and input, 2.2 and 5.9 |
+| k47h4/interneuron_circuits_plasticity | runs, with a linked variable, gap junctions, 20 learning projections and 26 monitors of them. We cut each of its six runs to 1.4 s, and mended two kinds of expressions that Brian 2.9 refuses. On one core of a busy host that took 125 s, and 567 s with Brian's NumPy. The pyramidal cells fired at 10.6 and 10.7 Hz |
 
 ## What stands in the way
 
-- **40 of 65 examples with point neurons run, and the aim was three quarters.** Of the others, 19 have `(summed)`, clock-driven synapses or linked variables, which the engine lacks. Two more read a variable of the source.
-- **A `network_operation` in each step** that reads and sets an array takes 1.7 ms a step on a busy host, and Brian's NumPy mode 0.2. It is three round trips to the ranks, and a quarter of it is setting up signal handlers for each.
-- **Synapses that have learnt** go to the next run as JSON, at about 1 µs a value. They are then listed, and each keeps its own traces. A binary column for any variable of a list would mend the first.
+- **Synapses that have learnt** are listed in the next run, and each then keeps its own traces.
 - **A static weight that an operation changes** begins a new simulation each time.
+- [The later entry](brian-phases.md) has what limits a `network_operation`.

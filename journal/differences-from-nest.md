@@ -1,6 +1,6 @@
 # No known difference from NEST is silent
 
-`ranvier.nest` gives NEST's answer, or refuses the call. `nest/_differences.py` has one table of the fourteen known differences, and a test holds it to the manual. `strict=False` turns the refusals into warnings.
+`ranvier.nest` gives NEST's answer, or refuses the call. `nest/_differences.py` has one table of the known differences, and a test holds it to the manual. `strict=False` turns the refusals into warnings.
 Where NEST's own answer is an error of rounding, there is only a warning.
 
 ## The problem

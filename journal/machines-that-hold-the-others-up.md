@@ -34,7 +34,7 @@ A remedy is due when it would have saved its own cost, had it been taken at the 
   Where moves are cheap, doing without a machine at once made steady runs on noisy machines change their plan up to 13 times in 330 s, so there the challengers go first.
 - **A dear move must have paid twice,** unless the fault has lasted 45 s or the machine has stood still. A fault that wandered among 16 simulated machines every 20 to 40 s first cost 6% more than never moving.
   The second price alone changed nothing, since a smaller share was credited with the waiting for all machines that it relieved at all. With each credited only for its own relief, it cost 2%.
-- **Probation.** A machine that stands by shows only its pauses, which its own clock notices. Whether it is still slow shows only at work. So the time doubles with each relapse.
+- **Probation** lasts at least 30 s, and four times what the machine has cost the run. It begins again whenever the machine pauses. A machine that stands by shows only its pauses, which its own clock notices. Whether it is still slow shows only at work. So the time doubles with each relapse.
   A machine also tells of its own probation, since one that was paused while an epoch was formed came back as a newcomer and got work.
   The quarantine of a machine that fell silent now also waits for that quiet. It is otherwise as it was, since it deals with losses and not with waiting.
 

@@ -65,3 +65,17 @@ All on a shared host with more busy threads than cores, so only large ratios mea
 
 By one who did not write it: 80 random deterministic scripts with four kinds of generator, four of synapse, slices, and changes between calls of `Simulate`.
 All gave NEST's spikes, voltages and weights to 1e-5. Random rules and spatial networks were not searched in this way.
+
+## When a rule becomes a list
+
+Beside [the common cases](../docs/from-nest.md#large-networks), the script's process lists these synapses, since the ranks would not draw them as NEST does:
+
+- those whose weight is a formula of distance, if nothing about their pairs is random;
+- those of a mask that is wider than its layer, and those of a formula whose delays NEST rounds down at half a step;
+- those from parrots of which only some have neurons or plastic synapses as input;
+- plastic ones whose formula or distribution of delays could go below `min_delay`, in a rule of up to 4 million synapses, or in any if the script sets `min_delay`;
+- those of a spatial rule that repeats the `rng_seed` of an equal one;
+- those whose weights the ranks would [distort](../docs/model-format.md#precision), as lognormal ones with a `std` above 3, or static ones that are 10⁸ times lighter than their neighbours.
+
+It also makes the Poisson spikes that go to parrots, with two exceptions. The ranks draw them for parrots that neurons or plastic synapses lead to.
+So they do for more than 100 parrots from one `Create`, if the rates begin below 0.1 spikes a step and no `weight_recorder` follows their synapses.

@@ -97,7 +97,7 @@ A quiet network used to spend much on the pass that lets targets forget. It is n
 
 ## What stands in the way
 
-- In the regions, the neurons with their drive take 39% of the time, the copies into the ring 12%, and its lookups 8%. The last two are at the probe's speed. All the rest of the rule is about a quarter, so no work on it reaches 3 times.
+- The rings have since [been thinned out](replaying-traces.md). In the regions, the neurons with their drive take 39% of the time, the copies into the ring 12%, and its lookups 8%. The last two are at the probe's speed. All the rest of the rule is about a quarter, so no work on it reaches 3 times.
   The rings are also more than half of the state. A rule that writes the target's traces as its own variables needs none.
 - An own rule gathers each value of a pairing by itself, and fills a column for each value of a source. Those two are 3 ns an event more than the built-in rule's fused loop. Its synapses also catch up at each commit, which lazy rules never do.
 - With four or five values in a record, moving them to columns and back takes a quarter of the time, and the rounds' gathers another tenth. That is as much as the old path spent.

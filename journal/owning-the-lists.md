@@ -36,6 +36,6 @@ for the length of a call or a run. Copying and pickling then need no code at all
 text. `Run.model` refers to its store instead, because plots ask for it and its lists may be huge.
 
 **A process reads a large list once.** A script's trials launched the same 15 million rows again and again, and each launch read them for the summary, the index,
-the counts of the plan and the store's check. One pass now gives the first two, and a process remembers it for files of 1 MiB or more, by inode, size and times.
+the counts of the plan and the store's check. One pass now gives the first two, and a process remembers it for lists of 65,536 rows or more, by inode, size and times.
 The time of modification alone would trust a file that `cp -p` has replaced. The inode's own time would forget a file whenever a store links it, so a new link
 excuses that. A file that was written within the last tick of the clock is not remembered. `verify` always reads, and so does a rank that takes rows.

@@ -135,3 +135,15 @@ Two changes of the engine could put a waiting rank to work. Both were tried in t
 
 Once the late machines stand by, running ahead gains at most 13% of the steps. Separate clocks gain nothing on a usual cluster, and 8 to 20% on a noisy one. Both figures take the change to cost nothing.
 But weights that have seen later spikes cannot be saved or moved, and windows, recoveries and edits all rest on a rank having one step. So neither was built. Running ahead is the first to try if the engine's work falls much further.
+
+## The rules in numbers
+
+- Before the first plan, each machine pings four others by UDP, with all its cores busy. That takes up to 3 s, or 0.5 s on a quick network. Nothing is measured under MPI, on one host, or for under 2,000 steps.
+- Machines stand by only if the others hold the model in three quarters of their memory. A machine that takes part uses all of its ranks.
+
+The run says what it has chosen, and why:
+
+```text
+a message between the machines takes 1.2 ms, and one in a hundred 9.8 ms, or 41.0 ms on the worst machine; 12 of 16 machines work, since all would take
+about 1.7 times as long; the others replace any that fail, and may be stopped: node03 (pid 2218), node07 (pid 1745), node09 (pid 2004) and 1 more
+```

@@ -143,3 +143,10 @@ one step. All weights of all four rules agreed to 10⁻⁹. Odd inputs found fou
 - At the size of the example file, where each neuron has as many inputs as there are neurons, the benchmark network leaves its 14 Hz after about half a second and
   fires at over 100 Hz. We suspected our own wiring or drive, since all three of our seeds had done so by 700 ms and NEST's one run had not by 600.
   Run further, NEST did the same, at 650 and 800 ms. At three times the size it stayed at 7.9 Hz for the second that we ran.
+
+## What the plan counts
+
+A target keeps its spikes within 40 `tau_plus` after the last spike of any of its sources, at 24 bytes each, and 20 in a commit. `plan` counts them from the rates of Poisson, gamma and spike sources, also through parrots,
+up to its `--duration`. For sources that are other neurons it allows each target 64 spikes, and one more for every 64 synapses.
+
+Very sparse projections take more for each synapse, since each source is listed again for every few thousand targets, and each rank keeps its trace.

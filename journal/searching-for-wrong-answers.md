@@ -120,3 +120,37 @@ Four weights of one seed all lay between 2.0 and 2.5 deviations, which has a cha
 A plastic rule and its own list seemed to learn differently. They differ in their shortest delay, and so in which of the last spikes count when weights are read or parameters change.
 
 **Left, and now in the docs.** A region takes each neuron by its shortest way, so a slanted bar does not wind round a torus. NEST rounds times just after a step in two ways of its own.
+
+## Values for each synapse, saved traces, old stores and the creator of a run
+
+| searched | against | cases |
+|---|---|--:|
+| Arrays of parameters and first values, with unions, bursts, silences, stages and forks, and their recordings, replays and exports | a plain Python reference | 370 |
+| Static and plastic models, with rules that read decaying traces, and small members of the benchmarks' families. Each was also forked on another layout, and its old store was read, exported and forked | the release of numerics 8 | 289 |
+| That release's stores after a kill, a stop or an `--overwrite` | its own exports, and its undisturbed run | 48 |
+| A kill or a stop on one or three machines of one host, and a resume on another layout | an undisturbed run | 62 |
+| A run that changes between AVX-512 and AVX2, which is all that Valgrind offers | the same | 52 |
+| Series of `reset` and `set_weights` | new runs of models with those weights | 254 |
+| Scripts with arrays in `syn_spec`, installed models, weight recorders and later changes. About 120 were refused with a reason | NEST 3.10 | 1,600 |
+| Eight machines that create one run, while the first is killed or paused, all are killed, or their seeds differ | an undisturbed run | 106 |
+
+**Only the first search and the scripts for NEST found anything.**
+
+| found | how wrong | now |
+|---|---|---|
+| A new weight or rate under a built-in rule with an array, after a source had been silent for seconds | The equations had already learnt from the target's spikes, with the old values. A lesioned synapse came back at 0.35, and a NEST script with 17 rates gave 14.5 for 25.8 | they wait for the source |
+| `scale_weights` with an array for `Wmax` | It stopped at the greatest, so a weight was 40 under a bound of 10 | it stops at each synapse's own |
+| NEST's dopamine synapses among 50 neurons or more | A rank crashed. Late spikes go through their rows three times, and the queue of prefetches allowed for one | they run |
+| Dopamine synapses and other STDP onto one neuron | NEST's weights differed by 2%, although the dopamine synapses had the weight 0. Ours did not change | refused, as [a difference](differences-from-nest.md) |
+| Reading `x` or `u` of short-term synapses beside a `set` of their weights | The script ended with an error about bounds or lists | NEST's values, or a refusal that says to read first |
+
+The tests had each of these features, but in networks too small or runs too short for the first and the third.
+
+**Not searched** were the portable kernels, stores on S3, and trimmed stores, which the release of numerics 8 does not make.
+Three old runs with a rule of their own could not be forked from a state that was not kept, since the last bits of what they had recorded differ now. The changelog states that limit.
+
+## Weights at spikes, long calls and large edits
+
+`record.at_spikes`, long calls of `Simulate` and arrays for `set_weights` gave no wrong answer in 412 random scripts with a `weight_recorder` against NEST 3.10 (57 more were refused with a reason), in 183 against the recorder that stopped the run, in about 120 kills of a rank or of the script on one or two machines of one host, and in one model's forks, stages, replays and repair.
+Two other faults were found. Reading learnt weights right after `set_weights` takes quadratic time, because each piece of the answer makes the assignment to all of a block's synapses again: 3.9 s for 2.4 million on one thread, against 1.2 s under numerics 8, which is [a known issue](../docs/known-issues.md#time-is-lost).
+And a script with a `weight_recorder` is refused on its finished store of an earlier release, which lacks the samples, as the changelog now says.

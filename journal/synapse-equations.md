@@ -90,3 +90,9 @@ So they fit only lazy rules, most of which are built in already.
 By one who did not write it: 40 random rules with a modulator, axonal and drawn delays, and a weight that drifts between events, against a plain event loop in Python.
 At first seven differed by up to 5e-6. That loop had stopped a step late: a weight that is read lags by the shortest delay, less the axonal one, plus the step that
 input takes into `iaf_psc_exp`. With that lag those seven agreed to 5e-13. All 40 had the same bits on three ranks, in a fork and in a replay.
+
+## The order of events under a `deliver_interval`
+
+A projection with a modulator and a `latency` can have a `deliver_interval`. At each multiple of it, all synapses take the spikes of the target and the modulator up to the present, and run `on_pre` without passing anything on.
+A source's spike from within the latency then takes them back in time. They run `on_pre` in silence, `on_post` for the target's spikes from that step to the interval's end, and `on_pre` for the spike itself.
+The target's later spikes then come once more. That is NEST's order for `stdp_dopamine_synapse`.

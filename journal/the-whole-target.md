@@ -54,7 +54,7 @@ So a rank that forwards nothing now moves its own frames. [The progress thread](
 Pings wait for steps again, so a link's round trip is their lower quartile and not their median.
 A fault test then failed: commits went on beside a stand-in that was stopped, and each taught the hang detector that so long a stall was harmless. Such a thread's blocked time now teaches it nothing.
 
-Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an engine does it only while it loses over 5% of its time to the host. In the table all machines did it. That rule was not timed by itself.
+Sleeping soon [costs an eighth to a fifth on quiet hosts](lock-step.md), so an engine does it only while it loses over 5% of its time to the host. In the table all machines did it. That rule was not timed by itself, and has given way to [cores that stay awake](cores-that-stay-awake.md).
 
 ## The second try
 

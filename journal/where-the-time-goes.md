@@ -92,4 +92,129 @@ The old build did not run the whole large target here. In 40 s from the launch, 
 ## With one rule for slow machines
 
 **The question,** written first. The old balancer made the long target slower than the last release. Is that gone with [the one rule](machines-that-hold-the-others-up.md), and with delays that are measured under load?
-Only real hosts take cores away in spells, so it takes the same machines and seeds, with both builds in turn. **It has not been run yet.**
+Only real hosts take cores away in spells, so it takes the same machines and seeds, with both builds in turn. And is the store's rate bound by the hashing that signed uploads ask of its gateways? One host's Ceph shares its cores with the clients, and cannot say.
+
+The build was 997cd109, without link-time optimisation. These were the noisiest machines so far, and it all took 62 core-hours. The long model had the same seed, but stimuli for 600 s, and its spikes were `e29035e3…` in all three runs.
+A loss was a `SIGSTOP` of a working machine's processes, followed by their end.
+
+| seconds after the launch, long target | calm | calm, `--no-replan` | with a loss at 13 s | 3e61681d, calm |
+|---|--:|--:|--:|--:|
+| the leader is known | 2.2 | 3.8 | 3.0 | |
+| all machines are known, and the measurement begins | 3.1 | 5.4 | 4.0 | |
+| planning begins | 4.0 | 7.6 | 5.4 | |
+| the first plan is known | 5.5 | 8.7 | 6.6 | 3.5 |
+| new plans | 15.8 | | 13.4, 14.4 and 28.9 | |
+| the last step | 32.8 | 32.9 | 41.8 | stopped at 90 s, after 7.3 biological seconds |
+| **the last commit** | **40.0** | **41.5** | **47.6** | |
+| working machines | 18 | 18 | 18 to 20 | 28 |
+| in the last epoch a rank is in its engine; exchanges; waits | 41; 8; 50% | 49; 9; 41% | 41; 7; 49% | |
+
+- **The steps are now four to five times as quick as the old build's on such machines,** and the balancer does no harm. The old build keeps the worst machines at work.
+- The launch and the save are a third of the run. That led to [one creator](one-creator.md) and to [packed traces](saving-traces.md), and the waiting to [partitioning by delays](partitioning-by-delays.md).
+- **The large target had come to 9.6 biological seconds when we stopped it at 380 s.** It worked on 24 machines, its loss at 85 s cost 10 s, and a save in the middle took 93 s beside the steps. [Its engines were slow](the-engine-on-real-machines.md).
+- The store took 4.3 GB from `curl` in 5.8 s without the hash of each body, and in 7.2 s with it. Those are single runs, minutes apart. An [earlier profile](lock-step.md) gave hashing 6% of the store's time, so the hash stays.
+
+## With a smaller state, partitioned regions and the quicker engine
+
+**The question,** written first. Since those runs the launch makes fewer calls, planning takes a sixth of the time, the long target's state is halved, its regions are placed by their delays, and plastic blocks are narrower.
+What do both targets and `halvard-full` take now, beside 3e61681d and with a machine really destroyed? And what does a loss cost late in a longer run? It takes the same machines and seeds.
+
+The build was 0c159075 with the engine of 6bc186ea, without link-time optimisation. These were other machines, as noisy as the last. Each run was made once, and it all took 84 core-hours.
+The long target's spikes were those of 3e61681d, with and without the loss. **Neither target is met.**
+
+| seconds after the launch | long, calm | long, a loss at 11 s | long, calm, 3e61681d | the limit | large, a machine destroyed at 123 s | the limit |
+|---|--:|--:|--:|--:|--:|--:|
+| the leader is known | 2.8 | 3.1 | | | | |
+| the first plan is known | 5.2 | 5.3 | 4.7 | | 7 | |
+| the first step | 5.8 | 5.9 | 5.4 | 0.3 | 10 | 2 |
+| steps go on after the loss | | 15.3 | | +2 | 158 | +2 |
+| the last step | 30.8 | 37.2 | 75.6 | +2.5 | 337 | +17 |
+| **the last commit** | **36.2** | **41.3** | **85.7** | +2.4, or 7 in all | **none by 400,** where we stopped it | +81, or 102 in all |
+| working machines | 28, then 27 | 24 to 27 | 30 | | 28, then 24 | |
+| state | 1.5 GB | 1.5 GB | 5.6 GB | | 49 GB | |
+| in the last epoch a rank is in its engine; exchanges; waits | 42; 7; 50% | 40; 7; 52% | 29; 4; 67% | | | |
+
+The limits are counted as in the first table, at the 0.62 GB/s that this store took from `curl`.
+
+- **The long target takes 0.42 times the old build's time,** and 1.6 times its target with a loss. The loss itself cost about 4 s.
+- **The smaller state took the last save from 7 to 9 s down to 4 or 5.** That is the only gain of the three changes that these runs show by itself.
+- **The launch gained nothing that shows.** Planning fell from 0.9 s to under 0.2, but the leader was known no sooner, and it still took 1.3 s to hear from all machines. So on this store the rounds count, and not the number of calls.
+- **Partitioning lowered the forecast for many machines, so the planner took 24 to 28 in place of 18, and the steps were no quicker:** 25 s, against 24 to 27 on the last machines. A further machine is a further chance of a host's bad spell, which the play does not know.
+- **A run of 30 biological seconds took 140 s.** Its loss at 50 s came 26 s after the last saved window, and cost 6 s. But the balancer moved neurons six times, for 1 to 3 s each, and used between 21 and 30 machines. It went at 4 to 6 s a biological second on 25 to 30 of them,
+  and at 3 to 4 on 21 or 22. So 600 s in 600 is missed by a factor of three to five, and was not run.
+- **`halvard-full` gained nothing.** After 71 s the new build had come to 1.55 biological seconds on 18 to 21 machines, and the old one to 1.58 on 24 to 32. No machine was lost, and the new run was stopped before it had a digest to compare.
+- **The large target** went at 19 to 35 s a biological second. Its loss cost 35 s, with 4.7 biological seconds to replay and a move afterwards. A save in the middle took about 95 s beside the steps.
+  In the last save the store was so busy that the leader, which stood by, was replaced because it could not use the store. We do not know what that cost. No store's disk was full, and their cores were 50 to 80% busy.
+
+**What stands in the way.** In every run the ranks wait for half of the time, and their engines take two to four times as long as on an idle host. Both come from hosts that take cores away in spells, a few machines at a time.
+Two remedies have been tried: choosing machines by their delays, which gives the long target its factor of two, and relieving those that hold the others up, which follows the spells without getting ahead of them.
+Not built: computing each slice on two machines, and taking the first batch that comes. A skeleton of that beat the best half of the machines by a tenth, and the large target's hot areas would have half the cores.
+The cheapest next step is to put spells into the play, so that it takes fewer machines. It needs runs with a forced number of machines on one cluster, which we have not made.
+
+## The final runs
+
+**The question,** written first. With [the cores kept awake](cores-that-stay-awake.md) and a release build, what do both targets and `halvard-full` take on fresh seeds, with default options and a working machine destroyed?
+Are their spikes and weights those of an undisturbed run, and what does 3e61681d take on the same machines? It needs the targets' own 32 machines and the same store. The runs were rehearsed on six test hosts with played-back delays.
+
+The seeds and moments were drawn beforehand: 850715 and 698777 for `memory.py`, with losses after 26 and 15 s; 270081 for `learning.py`, with a loss after 145 s; and a loss after 85 s for `halvard-full`.
+
+The build was 0b5c9b275, with link-time optimisation. It kept the cores of all working machines awake, where later builds leave out those on quiet hosts. The machines were Zen 4, the store was the same 16 small Ceph servers, and it all took 232 core-hours.
+Every run that was made is in the tables. A destroyed machine was replaced before the next run.
+
+**The large target was met in the one run that lost a working machine, and missed in another that lost an idle one. The long target is missed, and so are the aims of 150 s and of 600 s in 600.**
+Twice the old speed is reached by the long model and by the large one's steps, and not by `halvard-full`.
+
+### The large target
+
+| seconds after the launch | calm | a working machine destroyed at 161 s | an idle machine destroyed at 150 s | 3e61681d, calm | the limit |
+|---|--:|--:|--:|--:|--:|
+| the first plan is known | 6.3 | 6.6 | 5.5 | 7.4 | |
+| the first step | 9.8 | 9.8 | 9.3 | | 2 |
+| the last step | 121 | 126, and 182 for the heirs | 189 | 340 | +17, and 2 to notice a loss |
+| **the last commit** | **203** | **219** | **276** | none | +80, or 101 in all |
+| working machines, at first | 28 | 28 | 28 | 29 | |
+| a rank is in its engine; exchanges; waits | 49; 3; 47% | | | | |
+
+- All three runs have the same spikes. The weights of the second are those of the calm one, in 32 digests that cover all plastic synapses. Those of the third were not read.
+- **The steps are 2.8 times as quick as the old build's,** and 1.8 times in the worst run. The old build also saved in the middle, as its rules have it do.
+  Its last save filled the disks of our store, whose files had grown with the earlier runs, so it has no last commit and no digest. The store was made anew before the calm run.
+- **The last save is 40% of the calm run,** at 0.6 GB/s for 48 GB, with the machines idle. It is the store's limit, and 150 s cannot be had on this store with steps above 6 s a biological second.
+- **The loss fell into that save,** 16 s later than drawn, since each order to the cluster takes a while. The heirs computed the lost neurons' 10 s again in 19 s, beside the others' uploads, so the loss cost only about 15 s.
+  A loss during the steps makes all wait for that replay. Earlier runs paid 10 to 35 s for one, which would put this run on either side of the target.
+- **In the third run the machine that we had drawn had been relieved by then,** which is why we made the second. It had held the others up, and all stood still for 22 s while its neurons moved. The steps then took 15 s a biological second, against 11 in the other runs.
+  So the hosts of the minute still decide between 200 and 280 s.
+
+### The long target
+
+| seconds after the launch | seed 850715: calm | a loss at 33 s | 3e61681d, calm | seed 698777: calm | a loss at 22 s | the limit |
+|---|--:|--:|--:|--:|--:|--:|
+| the first plan is known | 5.7 | 5.2 | 4.6 | 5.4 | 7.8 | |
+| the first step | 6.3 | 5.6 | 5.4 | 5.9 | 8.4 | 0.3 |
+| moves of neurons | none | 11, 23 | none | 14, 24 | 20, 30 | |
+| the last step | 23.2 | 32.5, and 39.7 for the heirs | 41.8 | 39.7 | 43.4 | +2.5, and 2 to notice a loss |
+| **the last commit** | **29.8** | **40.9** | **59.7** | **44.5** | **49.0** | +2.8, or 8 in all |
+| working machines, at first | 18 | 24 | 28 | 18 | 18 | |
+| in the last epoch a rank is in its engine; exchanges; waits | 58; 8; 33% | | 44; 6; 48% | 43; 5; 51% | 42; 5; 50% | |
+
+Both losses came 7 s later than drawn. The first fell into the last save, and the second stopped the steps for 10 s, with the move after it. Each seed has the same spikes in all of its runs, and the same weights in those of the new build. The second seed has delays that differ within a region, which makes its events dearer.
+
+- **The calm run is twice as quick as the old build's,** and the steps 2.1 times. Ranks now compute for most of the time.
+- **The launch and the last save take 13 s between them,** which leaves 12 for the steps and the loss. The launch is rounds of calls on the store, and then the measurement of delays. The save of 1.7 GB has a tail of 2 to 3 s, in which a few machines wait for slow servers.
+  Two remedies were tried on each: [one creator](one-creator.md) and quicker planning, and [a halved state](saving-traces.md) and [traces that stay with their neurons](own-rules.md).
+- **The balancer moved neurons in three runs of four,** for 1 to 2 s each, and those were the slower runs. We cannot tell whether it met a bad spell or caused the loss.
+- **600 s in 600 is missed** by a factor of 1.7 at the best pace, and 3.4 at the worst. It was not run.
+
+### `halvard-full`
+
+With the seed 391877 it took **285 s** calm, and **322 s** with a working machine destroyed at 81 s. The spikes were the same. That loss stopped the steps for 7 to 10 s, and the rest of the difference is a slower pace and one more move.
+The old build was stopped after 50 s, when it had come to 1.3 biological seconds. The new one was there after 41 s. **So it is 1.2 times as fast, where the aim was 2.**
+It works on 18 to 24 machines, whose ranks are in their engines for half of the time. Static synapses were not made quicker, and the balancer's moves follow a hot spot.
+
+### What is left
+
+| the largest gap | seconds | what it would take |
+|---|--:|---|
+| large: steps | 111 for 17 | Half is work at 45 ns an event, on virtual cores of busy hosts. Half is waiting, mostly for the machines of the hot area. [Twins](twins.md) and [other numbers of machines](how-many-machines.md) did not help |
+| large: the last save | 82, at its limit | a quicker store |
+| long: steps | 17 for 2.5 | The ranks' work alone takes 10 s, in a profile in which no loop has over a tenth |
+| long: the launch | 6 for 0.3 | fewer rounds on the store, and building while the delays are measured |

@@ -6,7 +6,7 @@ An idle thread takes whole projections of a busy block. No bit of a spike, a wei
 and the columns of [pairing in vectors](pairing-in-vectors.md).
 
 **Where it stands.** A machine's share of a learning network of 4 million neurons is 1.2 to 1.4 times as fast, and small whole runs 1.0 to 1.2 times. **The aim of 2 times is missed.**
-On these cores the C program that set the aim gains only 1.6 to 1.8. On a Zen it gained 2.2, but [whole runs there](#whole-runs-on-an-epyc) **gain nothing on 8 threads, and lose a quarter on 32.**
+On these cores the C program that set the aim gains only 1.6 to 1.8. On a Zen it gained 2.2, but [whole runs there](#whole-runs-on-an-epyc) **gained nothing on 8 threads, and lost a quarter on 32,** until [blocks were cut for a hot spot](plasticity-on-an-epyc.md).
 
 ## The problem
 
@@ -132,7 +132,7 @@ An idle machine of 32 cores, and seeds that nobody had seen. Seconds from the la
 | a user's rule: `memory.py 905113`, 3 regions, 4 s, 8 threads | 2.48, 2.23, 2.25 | 1.68, 1.39, 1.59 |
 | static: `family.py 452908`, a million neurons, 1 s, 32 threads | 5.95, 5.38, 5.43 | 6.24, 5.51, 6.23 |
 
-The first row is a regression, and the last may be a small one. Neither has been traced. Everything above was tuned on 8 threads of another processor, so the first things to try are narrower blocks, and no helping.
+The first row was a regression, which [a later entry](plasticity-on-an-epyc.md#the-regression) traces and mends. The last was noise.
 
 ## What still stands in the way
 

@@ -28,6 +28,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A script's mark was missing beside a live script, and outlived a dead one](a-scripts-mark-came-and-went-at-the-wrong-times.md)
 - [A late record of a removal hid a backup](a-late-record-hid-a-backup.md)
 - [Weights that were set after the last step missed extensions and copies](last-weights-missed-extensions-and-copies.md)
+- [A stop that met a joining machine dropped the window](a-stop-met-a-joiner.md)
 - [Kept spikes were dropped, and a stop then lost its steps](kept-spikes-were-dropped.md)
 - [No recovery began between two calls of a script](no-recovery-began-between-two-calls.md)
 - [A stop did not wait for a timeout that had doubled](a-stop-ignored-a-doubled-timeout.md)
@@ -571,6 +572,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Tests that failed now and then
 
+- [Neurons moved after a recovery in spite of `--no-replan`](neurons-moved-in-spite-of-no-replan.md)
+- [A neuron without synapses saved its block's clock](a-neuron-without-synapses-saved-a-clock.md)
 - [Tests could compare the NEST front end with itself](tests-compared-the-nest-front-with-itself.md)
 - [A test of PyNN's COBA network rested on one chaotic seed](a-test-rested-on-one-chaotic-seed.md)
 - [A kept state met another kind of rule](a-kept-state-met-another-kind-of-rule.md)

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from typing import Any
 
 from ranvier import _native
 from ranvier._contents import Contents
 from ranvier._indices import indices_tree
-from ranvier._positional import in_model_order, without_arrays
+from ranvier._positional import in_model_order, is_array, with_values, without_arrays
 from ranvier._tree import Tree, as_tree, given, to_json
 from ranvier._worked_out import note_joined, note_limits
 from ranvier.errors import ModelError
@@ -24,6 +25,7 @@ def connect(
     *,
     own: Tree | None = None,
     modulator: Neurons | None = None,
+    initial: Mapping[str, object] | None = None,
 ) -> None:
     """Add a projection with these further `keys`, and the synapse model of its `own` that it may bring."""
     known = model._tree.get("synapse_models", {})
@@ -39,6 +41,11 @@ def connect(
     sources, targets = ([it for it in members if it.size] for members in named)
     shape = sum(it.size for it in targets), sum(it.size for it in sources)
     connection = without_arrays(rule, keys.get("weight"), keys.get("delay"), shape)
+    keys, arrays = _without_arrays_of_params(keys, definitions or {})
+    if twice := arrays.keys() & (initial or {}):
+        raise ModelError(f"{min(twice)} is in `params` and in `initial`; give it once")
+    if values := {**(initial or {}), **arrays}:
+        connection = connection._replace(rule=with_values(connection.rule, values, shape))
     if reordered := in_model_order(connection.rule, sources, targets):
         connection = connection._replace(rule=reordered)
         sources, targets = select(model._populations, sources), select(model._populations, targets)
@@ -53,7 +60,10 @@ def connect(
     projection = {"source": _end(sources), "target": _end(targets), "rule": rule, **keys}
     if modulators:
         projection["modulator"] = _end(modulators)
-    rest = {"projections": [projection], "synapse_models": definitions}
+    # Each definition that the check is given is compiled. An unknown name needs them all, for a suggestion.
+    chosen = str(keys.get("synapse_model"))
+    needed = {chosen: definitions[chosen]} if definitions and chosen in definitions else definitions
+    rest = {"projections": [projection], "synapse_models": needed if "synapse_model" in keys else None}
 
     # Positions may be many numbers, so they are left out of the check unless it fails without them.
     names = [it.name for it in sources + targets + modulators]
@@ -74,6 +84,18 @@ def connect(
     for end, members in zip((source, target), named, strict=True):
         note_joined(model._entries, members if reordered else [], ["list"])
         note_limits(model._entries, end, members)
+
+
+def _without_arrays_of_params(keys: Tree, definitions: Tree) -> tuple[Tree, dict[str, object]]:
+    """Take out of a projection's `keys` those `params` that have a value for each synapse."""
+    if not isinstance(params := keys.get("params"), Mapping):
+        return keys, {}
+    # The items of a parameter that is declared as `tau[k]` are a list too.
+    declared = definitions.get(str(keys.get("synapse_model")), {}).get("params", {})
+    lists = {it.partition("[")[0] for it in declared if "[" in it}
+    arrays = {name: it for name, it in params.items() if is_array(it) and name not in lists}
+    rest = {name: it for name, it in params.items() if name not in arrays}
+    return given(**{**keys, "params": rest or None}) if arrays else keys, arrays
 
 
 def _end(members: list[Population]) -> object:

@@ -54,12 +54,17 @@ def spikes_to_fire(
     return batches
 
 
+def check_projection(projection: int | None) -> None:
+    """Refuse what cannot be the place of a projection in any model."""
+    if projection is not None and not (isinstance(projection, int | np.integer) and 0 <= projection < 2**32):
+        raise ModelError(f"projection={projection!r} is no place in the model; count the projections from 0")
+
+
 def chosen_synapses(
     model: Contents, source: Selection, target: Selection, projection: int | None, variable: str
 ) -> tuple[list[int] | None, _Ranges, _Ranges, str]:
     """Return the numbers of the projections, the sources, the targets and the variable. `None` is all."""
-    if projection is not None and not (isinstance(projection, int | np.integer) and projection >= 0):
-        raise ModelError(f"projection={projection!r} is no place in the model; count the projections from 0")
+    check_projection(projection)
     sources, targets = (
         None if it is None else bounds(select(model._populations, it)) for it in (source, target)
     )

@@ -7,6 +7,7 @@ import os
 from functools import cached_property
 from tempfile import NamedTemporaryFile
 from typing import Self
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -20,10 +21,24 @@ from ranvier.population import Selection, bounds, select
 from ranvier.weights import WeightHistograms, WeightTraces
 
 
+class _LatestState:
+    """The temporary store with the state of a run that was last computed again. The next begins there."""
+
+    store: TemporaryStore | None = None
+
+
+# By the identity of a run. An entry lasts for as long as any results of that run are in use.
+_latest_states = WeakValueDictionary[str, _LatestState]()
+
+
 class LearningRun(OpenedRun):
     """The part of a `Run` that reads weights."""
 
     _unsaved: Unsaved | None = None
+
+    def __init__(self, store: str | os.PathLike[str], run: str | None = None) -> None:
+        super().__init__(store, run)
+        self._latest_state = _latest_states.setdefault(self._log.identity, _LatestState())
 
     def weights(
         self,
@@ -134,8 +149,14 @@ class LearningRun(OpenedRun):
         if not (is_kept := self._end in self.status()["kept_states_ms"]):
             say(f"warning: the state at {self._end:g} ms was not kept, so it is computed again")
         store, name = TemporaryStore(), self._name()
-        request = {"model": name, "parent": name, "out": store.path, "duration_ms": self._end}
-        _command.call(
-            ["run-request", json.dumps(request | {"may_be_empty": True}), "--progress=none"], StoreError
-        )
+        request: dict[str, object] = {
+            "model": name,
+            "parent": name,
+            "out": store.path,
+            "duration_ms": self._end,
+        }
+        sibling = self._latest_state.store
+        request |= {"may_be_empty": True, "sibling": sibling and sibling.path}
+        _command.call(["run-request", json.dumps(request), "--progress=none"], StoreError)
+        self._latest_state.store = store
         return type(self)(store.path), is_kept

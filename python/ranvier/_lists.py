@@ -35,10 +35,14 @@ class Lists:
     def add(self, arrays: FromArrays) -> Tree:
         """Hold a list, sorted by target, and return its rule."""
         neurons = neuron_column("source", arrays.source), neuron_column("target", arrays.target)
-        values = _reals("weight", arrays.weight), _reals("delay", arrays.delay)
+        own = {"weight": arrays.weight, "delay": arrays.delay}
+        weight, delay = (None if it is None else _reals(name, it) for name, it in own.items())
+        values = [(name, _reals(name, it)) for name, it in sorted((arrays.values or {}).items())]
+        if taken := [name for name, _ in values if name in ("source", "target", "repeat", *own)]:
+            raise ModelError(f"a list has its own use for the name {taken[0]}; call these values otherwise")
         with TemporaryDirectory(prefix="ranvier-") as folder:
             path = Path(folder, "synapses.parquet")
-            summary = parse(_native.write_list(path, *neurons, *values))
+            summary = parse(_native.write_list(path, *neurons, weight, delay, values))
             self._sources[_identity(summary)] = path.read_bytes()
         return {"list": {**summary, "file": _file_name(summary)}}
 
@@ -157,8 +161,8 @@ def check_unmasked(values: ArrayLike) -> None:
         raise ModelError("this array has masked entries; say what they stand for, as with `.filled(0)`")
 
 
-def _reals(name: str, values: ArrayLike | None) -> NDArray[np.float64] | None:
-    return None if values is None else np.ascontiguousarray(_column(name, values), np.float64)
+def _reals(name: str, values: ArrayLike) -> NDArray[np.float64]:
+    return np.ascontiguousarray(_column(name, values), np.float64)
 
 
 def _column(name: str, values: ArrayLike) -> NDArray[np.generic]:

@@ -7,6 +7,7 @@ from typing import Any, Self
 
 from ranvier import _command, _native
 from ranvier._clock import Clock
+from ranvier._inputs import check_projection
 from ranvier._recorded import Recording
 from ranvier._temporary import TemporaryStore
 from ranvier._text import say_once, warn
@@ -110,6 +111,7 @@ class OpenedRun:
     def _weights(
         self, source: Selection, target: Selection, projection: int | None, variable: str
     ) -> _native.ChosenWeights:
+        check_projection(projection)
         self._log.refresh()
         sources, targets = (bounds(select(self.populations, it)) for it in (source, target))
         return self._log.weights(sources, targets, projection, variable)

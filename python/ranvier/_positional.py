@@ -21,6 +21,8 @@ from ranvier.errors import ModelError
 from ranvier.population import Population
 from ranvier.rules import AllToAll, FromArrays, FromParquet, OneToOne, Rule
 
+_ENDS = "target", "source"
+
 
 class Connection(NamedTuple):
     """A rule, with the weight and the delay that are left for its projection."""
@@ -30,14 +32,44 @@ class Connection(NamedTuple):
     delay: object
 
 
+def with_values(rule: Any, values: Mapping[str, object], shape: tuple[int, int]) -> FromArrays:
+    """Return a rule as a list with these `values` of its synapses, which are arrays, matrices or numbers."""
+    if isinstance(rule, AllToAll):
+        target, source = np.indices(shape).reshape(2, -1)
+        rule = FromArrays(source, target)
+    elif not isinstance(rule, OneToOne | FromArrays):
+        raise ModelError(
+            f"{min(values)} is given for each synapse, but this rule chooses its own synapses; list them "
+            "with FromArrays, or give a parameter a number or a distribution"
+        )
+    listed = _as_list(rule, shape)
+    columns, count = dict(listed.values or {}), np.size(listed.source)
+    for name, given in values.items():
+        if name in columns:
+            raise ModelError(f"{name} is given twice; leave it out of `connect` or of FromArrays")
+        array: Any = given if _is_sparse(given) else _plain(given)
+        if array.ndim == 2:
+            target, source = (
+                _positions(it, getattr(listed, it), size) for it, size in zip(_ENDS, shape, strict=True)
+            )
+            array = _entries(_matrix(name, array, shape), target, source)
+        if array.shape not in ((), (count,)):
+            raise ModelError(
+                f"{name} has the shape {array.shape}, but there are {count} synapses; give one value for "
+                f"each, or a matrix of the shape {shape}"
+            )
+        columns[name] = np.broadcast_to(array, count).astype(np.float64, copy=False)
+    return replace(listed, values=columns)
+
+
 def without_arrays(rule: Any, weight: Any, delay: Any, shape: tuple[int, int]) -> Connection:
     """Move matrices and arrays of weights and delays into the rule. `shape` counts targets and sources."""
     if isinstance(rule, str):
         rule = {OneToOne.key: OneToOne(), AllToAll.key: AllToAll()}.get(rule, rule)
     if isinstance(rule, type) and issubclass(rule, Rule):
         raise ModelError(f"the rule is a class; call it, as in {rule.__name__}(...)")
-    arrays = {name: it for name, it in {"weight": weight, "delay": delay}.items() if _is_array(it)}
-    if _is_array(rule):
+    arrays = {name: it for name, it in {"weight": weight, "delay": delay}.items() if is_array(it)}
+    if is_array(rule):
         rule = _matrix("the rule", rule, shape)
         if weight is None and rule.dtype != bool:
             return without_arrays(None, rule, delay, shape)
@@ -80,12 +112,12 @@ def in_model_order(rule: Rule, sources: Sequence[Population], targets: Sequence[
     listed = _as_list(rule, (len(target_places), len(source_places)))
     return replace(
         listed,
-        source=_renumbered("source", listed.source, source_places),
-        target=_renumbered("target", listed.target, target_places),
+        source=source_places[_positions("source", listed.source, len(source_places))],
+        target=target_places[_positions("target", listed.target, len(target_places))],
     )
 
 
-def _is_array(value: object) -> bool:
+def is_array(value: object) -> bool:
     return isinstance(value, list | tuple) or getattr(value, "ndim", 0) > 0
 
 
@@ -104,7 +136,7 @@ def _plain(values: Any) -> NDArray[Any]:
     except ValueError:
         raise ModelError("the rows of this array differ in length; give a rectangular one") from None
     if array.dtype.kind not in "biuf":
-        raise ModelError("an array of weights or delays holds plain numbers; give them in ms, mV, pA or nS")
+        raise ModelError("an array for synapses holds plain numbers; give them in ms, mV, pA or nS")
     return array
 
 
@@ -157,10 +189,9 @@ def _places(members: Sequence[Population]) -> NDArray[np.intp]:
     return np.unique(np.concatenate([it.neurons for it in members]), return_inverse=True)[1]
 
 
-def _renumbered(name: str, positions: Any, places: NDArray[np.intp]) -> NDArray[np.intp]:
+def _positions(name: str, positions: Any, neurons: int) -> NDArray[np.intp]:
+    """Return the sources or the targets of a list, which have to lie among so many `neurons`."""
     column = neuron_column(name, positions)
-    if column.size and column.max() >= len(places):
-        raise ModelError(
-            f"{name} holds {column.max()}, but there are {len(places)} neurons; count them from 0"
-        )
-    return places[column]
+    if column.size and column.max() >= neurons:
+        raise ModelError(f"{name} holds {column.max()}, but there are {neurons} neurons; count them from 0")
+    return column.astype(np.intp)

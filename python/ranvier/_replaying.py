@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from ranvier import _native
+from ranvier._inputs import check_projection
 from ranvier._opened import OpenedRun
 from ranvier.activity import Samples
 from ranvier.population import Selection, bounds, select
@@ -54,6 +55,7 @@ class ReplayableRun(OpenedRun):
 
         Without an `interval`, there is one sample, at `stop`.
         """
+        check_projection(projection)
         replay, _ = self._replay(target, start, stop, interval)
         steps, sources, targets, weights = replay.weights(
             bounds(select(self.populations, source)), projection, variable

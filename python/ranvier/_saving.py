@@ -27,7 +27,7 @@ def save_copy(log: Log, target: Path) -> None:
             draft = Path(drafts, "store")
             draft.mkdir()
             if not log.copy_to(str(draft)):
-                raise UsageError("the run changed while it was copied; wait for it, or stop it first")
+                raise UsageError("the run replaces its parts faster than they can be copied; stop it first")
             if target.exists():
                 # The empty directory that the copy replaces may have been closed to others.
                 draft.chmod(draft.stat().st_mode & (target.stat().st_mode | ~0o077))

@@ -36,6 +36,8 @@ _Result = TypeVar("_Result")
 # How long processes get to leave after the controller has hung up, and then after each signal.
 _ESCALATION = (None, 2), (signal.SIGTERM, 10), (signal.SIGKILL, None)
 
+_MOST_COUNTS_KEPT = 64
+
 
 class Destination:
     """The store and the options of one run. Places are pinned, since the script may change its directory."""
@@ -93,6 +95,8 @@ class Session:
         self._progress, self._owner_pid = progress, os.getpid()
         self._machines: _Machines | None = None
         self._ending: weakref.finalize[[], Session] | None = None
+        # By seed and wiring, the counts of the last choices that were set from arrays. They outlast a run.
+        self._counts: dict[tuple[int, str | None], _native.SynapseCounts] = {}
         self.turn_to(destination)
 
     def turn_to(self, destination: Destination) -> None:
@@ -172,6 +176,20 @@ class Session:
         machines = self._running()
         return machines.call(machines.controller.get, query)
 
+    def known_counts(self, chosen: Any) -> _native.SynapseCounts | None:
+        """Return how many of the chosen synapses each target has, if they have been counted before."""
+        return self._counts.get(self._wiring_of(chosen))
+
+    def count(self, chosen: Any) -> _native.SynapseCounts:
+        """Ask the ranks for those counts."""
+        counts = self._running().controller.count_synapses(self.get(_native.Query.weights(chosen)))
+        if (wiring := self._wiring_of(chosen))[1]:
+            self._counts = dict([*self._counts.items(), (wiring, counts)][-_MOST_COUNTS_KEPT:])
+        return counts
+
+    def _wiring_of(self, chosen: Any) -> tuple[int, str | None]:
+        return self.destination.seeds(self.backlog.model)[0], self._running().controller.wiring_digest(chosen)
+
     def advance(self, until: int) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
         """Go to this step, and return the steps and the neurons of the recorded spikes on the way."""
         machines = self._running()
@@ -197,6 +215,11 @@ class Session:
         run = _request.patiently(lambda: Run(self.destination.store, identity))
         self.point.identities.add(run._log.identity)
         return run._ending_at(self.time)
+
+    def begin_commit(self) -> None:
+        """Have all steps so far committed, and do not wait for that."""
+        if self._controller:
+            self._controller.begin_commit()
 
     def let_go(self, *, leaves: bool) -> None:
         """Commit. If it `leaves`, also end its launch and say in the store that the run has an end here."""

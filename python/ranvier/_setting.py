@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native, _units
 from ranvier._assignments import Assignment
-from ranvier._by_neuron import ByNeuron, distributions_in, is_distribution
+from ranvier._by_neuron import ByNeuron, distributions_in, draw_after, is_distribution
 from ranvier._contents import Contents
 from ranvier._feed import complete
 from ranvier._indices import Places, as_array
@@ -121,8 +121,8 @@ def next_draw(model: Contents, population: str, name: str, among: str = "") -> i
     `among` names another count than that of all.
     """
     entry = model._entries[population]
-    present = distributions_in(entry.get("params", {}).get(name) or entry.get("initial", {}).get(name))
-    return max([model._draws.get((population, name + among), 0), *(it.get("draw", 0) + 1 for it in present)])
+    present = entry.get("params", {}).get(name) or entry.get("initial", {}).get(name)
+    return max(model._draws.get((population, name + among), 0), draw_after(present))
 
 
 def draw_anew(value: object, draw: int) -> int:
@@ -240,13 +240,7 @@ class _Change:
                 for it in self.model._waiting
                 if it.variable == name and not it.is_initial and self._meets(it)
             )
-            draw_anew(
-                value,
-                max(
-                    (table.get("draw", 0) + 1 for it in earlier for table in distributions_in(it.value)),
-                    default=0,
-                ),
-            )
+            draw_anew(value, max((draw_after(it.value) for it in earlier), default=0))
         point = feed.point if (feed := self.model._live_feed()) else None
         return Assignment(self.part.name, name, value, self.part._spelt, is_initial, point)
 

@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import multiprocessing
 import os
-import re
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
 from ranvier.errors import RanvierError, StoppedError
 
 _STOPS = signal.SIGTERM, signal.SIGUSR1
+
+# Unlike `signal.getsignal`, this also knows the handlers of native code, such as `faulthandler`. It gives
+# `None` for the default action.
+_handler_of = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
 
 
 def stopped() -> StoppedError:
@@ -26,11 +29,7 @@ def _free_stops() -> list[signal.Signals]:
     # A pool ends its workers by SIGTERM, and a worker would outlive an exception.
     if threading.current_thread() is not threading.main_thread() or multiprocessing.parent_process():
         return []
-    # Python does not know of the handlers of native code, such as `faulthandler`. Linux lists them, though a
-    # sandbox such as gVisor does not.
-    mask = re.search(rb"^SigCgt:\s*(\w+)", Path("/proc/self/status").read_bytes(), re.MULTILINE)
-    caught = int(mask[1], 16) if mask else 0
-    return [it for it in _STOPS if signal.getsignal(it) is signal.SIG_DFL and not caught >> (it - 1) & 1]
+    return [it for it in _STOPS if _handler_of(it) is None]
 
 
 @contextlib.contextmanager

@@ -83,8 +83,14 @@ class SynapseModel:
 
     Attributes:
         name: By which a model file and `Model.set` know it.
-        equations: Its variables, one of which is the weight `w`, and their linear differential equations.
+        equations: Its variables, one of which is the weight `w`, and their differential equations. Those
+            that are not linear need the flag `(clock-driven)`. `g_post = w*s : nS (summed)` gives the
+            target's `g` the sum over its synapses in each step.
         params: All parameters with their defaults. A projection may change them or draw them.
+        method: How the clock-driven equations are solved. By default exactly, or else by `euler`.
+        update: Statements that all synapses run in each step.
+        periodic: Statements that they run at a period, as `{"every": 20, "statements": "w *= 100/sum(w)"}`,
+            or a list of such. `every` and the optional `start` are in ms.
         on_pre: The statements for a spike of the source. `g_post += w` or `weight = w*x` says what is
             passed on, which otherwise is `w` as they leave it.
         on_post: Those for a spike of the target.
@@ -94,6 +100,7 @@ class SynapseModel:
         post_delays: By how much later still it sees variables of the target, as in `V_m_post = 5*ms`.
         weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
         lazy: Whether `on_post` waits for the source's next spike, as in NEST, even if `w` is read or set.
+        pairing_times: The parameters that are time constants of a lazy model, which then waits for ever.
         initial: The statements that set the variables at time 0. Others begin at 0.
         requires: Conditions that the parameters must meet, one on each line.
     """
@@ -102,6 +109,9 @@ class SynapseModel:
     equations: str
     _: KW_ONLY
     params: Mapping[str, Value | Sequence[Value] | Sampled] | None = None
+    method: str | None = None
+    update: str | None = None
+    periodic: Mapping[str, float | str] | Sequence[Mapping[str, float | str]] | None = None
     on_pre: str | None = None
     on_post: str | None = None
     on_modulator: str | None = None
@@ -111,6 +121,7 @@ class SynapseModel:
     weights: Mapping[str, float | str] | None = None
     # crates/equations/src/synapse/mod.rs says what it gains, why it is off, and when to turn it on.
     lazy: bool | None = None
+    pairing_times: str | None = None
     initial: str | None = None
     requires: str | None = None
 

@@ -269,6 +269,7 @@ def plan(
     delays_from: Place | None = None,
     out: Place | None = None,
     store_rate: int | str | None = None,
+    sets_weights: bool = False,
     **layout: Unpack[Layout],
 ) -> dict[str, Any]:
     """Say what a run would need, before anything is allocated.
@@ -283,6 +284,7 @@ def plan(
         delays_from: In place of that, the store of a run that has measured the delays between its machines.
         out: Where the run would save. Only whether that is on S3 counts.
         store_rate: What the store takes in a second from all machines together, such as "400MB".
+        sets_weights: Whether a script will set or scale the weights of lists, which takes more memory.
         **layout: Any of those in `Layout`. Other machines are taken to be like this one.
 
     Returns:
@@ -296,6 +298,7 @@ def plan(
         flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
         flags += _command.flags({"keep_state_every": keep_state_every, "keep_state_at": keep_state_at})
         flags += _command.flags({"out": out, "store_rate": store_rate, "delays_from": delays_from})
+        flags += _command.flags({"sets_weights": sets_weights})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
 
 

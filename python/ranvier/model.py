@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any, NamedTuple, Protocol, Self
+from typing import Any, NamedTuple, Protocol, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -32,6 +32,9 @@ from ranvier.spatial import Formula, Mask, Points, Positions
 from ranvier.stimulation import Stimulation
 from ranvier.stimulus import Current, Poisson, Signal, as_signal, with_signals
 from ranvier.values import NeuronValue, Value
+
+# A weight or a delay: one for all, a distribution, a formula of distance, or one for each synapse.
+SynapseValue: TypeAlias = Value | Formula | Matrix
 
 _ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
 
@@ -250,19 +253,23 @@ class Model(Contents):
         target: Neurons,
         rule: Rule | Matrix | None = None,
         *,
-        weight: Value | Formula | str | Matrix | None = None,
-        delay: Value | Formula | str | Matrix | None = None,
+        weight: SynapseValue | None = None,
+        delay: SynapseValue | None = None,
         mask: Mask | None = None,
         p: Formula | str | None = None,
         receptor: str | int | None = None,
         allow_autapses: bool = True,
         allow_multapses: bool = True,
+        symmetric: bool = False,
         synapse_model: str | SynapseModel | None = None,
-        params: Mapping[str, Value] | None = None,
+        params: Mapping[str, Value | Matrix] | None = None,
+        initial: Mapping[str, Matrix] | None = None,
         axonal_delay: float | None = None,
+        value_delay: float | None = None,
         modulator: Neurons | None = None,
         modulator_delay: float | None = None,
         learning: bool = True,
+        normalise: Mapping[str, float | str] | None = None,
         record: Mapping[str, Mapping[str, object]] | None = None,
     ) -> None:
         """Add a projection. The order of these calls decides their random numbers.
@@ -284,12 +291,19 @@ class Model(Contents):
             receptor: Its name, or its number from 1, if the target has several and the sign does not choose.
             allow_autapses: Whether a neuron may connect to itself.
             allow_multapses: Whether the `Fixed` rules may connect a pair twice.
+            symmetric: Whether each synapse gets a mirror image that goes the other way, as gap junctions do.
             synapse_model: One of NEST's, such as `"stdp_synapse"`, or your own. The default is static.
-            params: Those of the synapse model, with NEST's names: `{"lambda": 0.01, "Wmax": 100}`.
+            params: Those of the synapse model, with NEST's names: `{"lambda": 0.01, "Wmax": 100}`. Unless the
+                rule is random, each may be a matrix, or an array with a value for each synapse. For
+                `AllToAll` or a matrix, such an array goes by target and then by source.
+            initial: Such arrays for the variables of the synapse model, at time 0.
             axonal_delay: The part of each delay that comes before a plastic synapse, in ms. By default none.
+            value_delay: How late the synapses see their sources' variables, in ms. By default their delay.
             modulator: The neurons whose spikes reach all of the synapses, if their model takes such.
             modulator_delay: After how many ms they do. The default is 1.
             learning: Whether plastic synapses change their weights.
+            normalise: Puts the sum of each target's plastic weights back to its first value, or to a `"sum"`.
+                It is `{"every": 20, "method": "divide"}`, or the same with `"subtract"`.
             record: What to keep of plastic weights over time, as in
                 `{"weights": {"targets": [0, 1], "interval": 10}, "histogram": {"bins": 50}}`.
         """
@@ -303,13 +317,16 @@ class Model(Contents):
             allow_multapses=_unless_true(allow_multapses),
             synapse_model=synapse_model.name if isinstance(synapse_model, SynapseModel) else synapse_model,
             params=params,
+            symmetric=symmetric or None,
             axonal_delay=axonal_delay,
+            value_delay=value_delay,
             modulator_delay=modulator_delay,
             learning=_unless_true(learning),
+            normalise=normalise,
             record=record,
         )
         own = {synapse_model.name: synapse_model.to_tree()} if isinstance(synapse_model, SynapseModel) else {}
-        _connecting.connect(self, source, target, rule, keys, own=own, modulator=modulator)
+        _connecting.connect(self, source, target, rule, keys, own=own, modulator=modulator, initial=initial)
 
     def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> Stimulation:
         """Give a population, a part or a union one more drive or current, whose arrays are for it."""

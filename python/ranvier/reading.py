@@ -364,12 +364,11 @@ class Run(LearningRun, ReplayableRun):
         """Copy the run to a new directory, and return it there. That keeps a temporary run.
 
         The copy has all that the store has of this run. Files of your own that lie there are not copied.
+        A live run is copied as of one of its commits, so the copy is a backup that can be resumed.
         """
         if "://" in self.store or "://" in os.fspath(path):
             raise UsageError("`save` copies between directories; for S3, use a tool such as `aws s3 sync`")
         _holders.release(self.store)
-        if self.status()["state"] in ("running", "waiting"):
-            raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
         save_copy(self._log, Path(_command.location(path)))
         saved = Run(path, self._log.identity)._ending_at(self._end)
         saved.summary, saved._unsaved = self.summary, self._unsaved

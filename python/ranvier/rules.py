@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
@@ -92,6 +93,7 @@ class AllToAll(Rule):
 class FromParquet(Rule):
     """The synapses in a file with the columns `source`, `target`, and optionally `weight` and `delay`.
 
+    Further columns give each synapse its own value of the parameter or the variable of their name.
     Every machine must be able to read it. Sort it by `target`, and each rank reads only its own part.
     """
 
@@ -107,10 +109,12 @@ class FromArrays(Rule):
     """A synapse for each entry. Neurons count from 0 within the connected populations, parts or unions.
 
     Without a `weight` or a `delay` here, the projection's own holds, which may be a distribution. Giving both
-    is an error.
+    is an error. `values` has further arrays, each under the name of a parameter or a variable of the synapse
+    model.
     """
 
     source: ArrayLike
     target: ArrayLike
     weight: ArrayLike | None = None
     delay: ArrayLike | None = None
+    values: Mapping[str, ArrayLike] | None = None

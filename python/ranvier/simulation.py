@@ -333,13 +333,13 @@ class Simulation:
         self._give([_native.Edit.spikes(*it) for it in batches])
 
     def _list_weights(self, chosen: Any, numbers: NDArray[np.float64]) -> None:
-        present = self._call(lambda session: session.get(_native.Query.weights(chosen)))
-        if numbers.shape != (count := len(present.values()),):
+        counts = self._current().known_counts(chosen) or self._call(lambda session: session.count(chosen))
+        if numbers.shape != (count := counts.total,):
             raise ModelError(
                 f"there are {numbers.size} weights for {count} synapses; give one for all, or a flat array "
                 "in the order in which `weights` lists them"
             )
-        self._give_weights(_native.Edit.list_weights(chosen, present, numbers))
+        self._give_weights(_native.Edit.list_weights(chosen, counts, numbers))
 
     def _get(self, part: Population, name: str) -> NDArray[np.float64]:
         model, is_variable = self._model, name in names_of(self._model, part.name).variables

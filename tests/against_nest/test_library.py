@@ -14,8 +14,11 @@ from both import WEIGHT_PER_MV, assert_alike, in_both, population, projection, s
 from tools.simulators import commands
 from tools.simulators.activity import ROOT, Floats, Json
 
+# Those that never fire are in `tests/pynest/test_coupling.py`, but for `wilson_cowan`, which NEST lacks.
 LIBRARY = {
-    path.stem: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/model/neuron-models/*.toml")
+    path.stem: tomllib.loads(path.read_text())
+    for path in ROOT.glob("crates/model/neuron-models/*.toml")
+    if not path.stem.endswith(("_rate_ipn", "wilson_cowan"))
 }
 # What the tests of each model compare: all that NEST can record, but for what Ranvier refuses to.
 RECORDED = {
@@ -30,6 +33,7 @@ RECORDED = {
     "aeif_cond_beta_multisynapse": "V_m w g_1 g_2 g_3",
     "izhikevich": "V_m U_m",
     "hh_psc_alpha": "V_m Act_m Inact_h Act_n I_syn_ex I_syn_in",
+    "hh_psc_alpha_gap": "V_m Act_m Inact_h Act_n Inact_p I_syn_ex I_syn_in",
     "hh_cond_exp_traub": "V_m Act_m Inact_h Act_n g_ex g_in",
     "iaf_psc_exp_multisynapse": "V_m I_syn_1 I_syn_2 I_syn_3",
     "iaf_psc_alpha_multisynapse": "V_m I_syn_1 I_syn_2 I_syn_3",
@@ -216,6 +220,14 @@ def test_hh_psc_alpha(tmp_path: Path) -> None:
         {"I_e": 900, "tau_syn_ex": 1, "t_ref": 0.5, "g_K": 3000, "E_L": -56},
     ]
     assert_matches_nest(tmp_path, "hh_psc_alpha", variants, [600, -100], 300, 1e-3)
+
+
+def test_hh_psc_alpha_gap(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {"I_e": 150},
+        {"I_e": 300, "tau_syn_ex": 1, "t_ref": 0.5, "g_Kv1": 20, "g_Kv3": 8000, "E_L": -66},
+    ]
+    assert_matches_nest(tmp_path, "hh_psc_alpha_gap", variants, [300, -50], 100, 1e-3)
 
 
 def test_hh_cond_exp_traub(tmp_path: Path) -> None:

@@ -18,10 +18,14 @@ SETTINGS = {
 }
 # These do not use the device, or only one that compiles C++.
 OTHER_MARKS = {"codegen_independent", "standalone_only", "long"}
-# SymPy takes over a minute for this one, before the device is asked.
-SLOW = "test_check_for_invalid_values_linear_integrator"
+LEFT_OUT = {
+    # SymPy takes over a minute for this one, before the device is asked.
+    "test_check_for_invalid_values_linear_integrator",
+    # This expects log messages of Brian's generator for NumPy. test_synapses.py compares its statements.
+    "test_ufunc_at_vectorisation",
+}
 # docs/from-brian.md has this number. A test that comes to be refused must not go unnoticed.
-FEWEST_PASSED = 225
+FEWEST_PASSED = 259
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -33,7 +37,7 @@ def pytest_configure_node(node: Any) -> None:
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items[:] = [it for it in items if it.name != SLOW and OTHER_MARKS.isdisjoint(it.keywords)]
+    items[:] = [it for it in items if it.name not in LEFT_OUT and OTHER_MARKS.isdisjoint(it.keywords)]
 
 
 def pytest_sessionfinish(session: pytest.Session) -> None:

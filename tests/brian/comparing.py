@@ -19,6 +19,7 @@ def run_script(text: str, device: str = "ranvier", **options: Any) -> Values:
     brian2.set_device(device, **({"threads": 1} | options if device == "ranvier" else {}))
     brian2.defaultclock.dt = 0.1 * brian2.ms
     brian2.start_scope()
+    brian2.magic_network.schedule = None
     brian2.seed(1)
     variables = {name: getattr(brian2, name) for name in brian2.only.__all__} | {"np": np}
     exec(compile(textwrap.dedent(text), "script.py", "exec"), variables)

@@ -41,14 +41,14 @@ def main() -> None:
             super().activate(build_on_run, **({"threads": 1} if name == "ranvier" else {}))
 
         def network_run(
-            self, network: Any, duration: Any, level: int = 0, namespace: Any = None, **_: Any
+            self, network: Any, duration: Any, level: int = 0, namespace: Any = None, **options: Any
         ) -> None:
             namespace = get_local_namespace(level + 2) if namespace is None else namespace
             duration = min(duration, MOST_STEPS * min(it.clock.dt for it in network.sorted_objects))
             objects, before = {it.name: it for it in network.sorted_objects}, brian2.np.random.get_state()
             run = super().network_run if name == "ranvier" else brian2.Network.run.original_function
             try:
-                run(network, duration, namespace=namespace)
+                run(network, duration, namespace=namespace, profile=options.get("profile"))
             except NotSupportedError as error:
                 end(f"refused: {error.message}")
             if pickle.dumps(before) != pickle.dumps(brian2.np.random.get_state()):

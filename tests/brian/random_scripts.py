@@ -49,6 +49,9 @@ CONNECTIONS = [
 class Script:
     """Writes one, which `str` gives."""
 
+    # What a subclass adds to the input of each group, and to its equations.
+    more_input, more_equations = "", ""
+
     def __init__(self, seed: int) -> None:
         self.random, self.lines = Random(seed), ["seen = []", "tau = 6*ms"]
         self.groups: list[str] = []
@@ -97,12 +100,13 @@ class Script:
         )
         extra = self.pick(*inputs[:1], *inputs[3:]) if method == "exact" else self.pick(*inputs)
         equations = [
-            f"dv/dt = (1.6*gain*mV - v + g{extra})/tau : volt{held}",
+            f"dv/dt = (1.6*gain*mV - v + g{extra}{self.more_input})/tau : volt{held}",
             "dg/dt = -g/(2*ms) : volt",
             "du/dt = -u/(11*ms) : 1",
             "wave = 0.2*mV*cos(t/(2*ms)) : volt (constant over dt)",
             "total = v + g : volt",
-            "gain : 1 (constant)\npause : second\nlevel : 1 (shared)\ncount : integer\nis_odd : boolean",
+            "gain : 1 (constant)\npause : second\nlevel : 1 (shared)\ncount : integer\nis_odd : boolean"
+            + self.more_equations,
         ]
         reset = self.pick(
             "v = 0*mV", "v = 0.1*u*mV; u += 0.2", "over = v - mV; v = over; is_odd = not is_odd"

@@ -29,15 +29,8 @@ SLOW = "example_6_COBA_with_astro Kremer_et_al_2011_barrel_cortex Nicola_Clopath
 
 # By a part of the message. All others have to run.
 REFUSED = {
-    "(summed)": """Brunel_Wang_2001 continuous_interaction coupled_oscillators example_5_astro_ring
-        gapjunctions nonlinear Spreizer_et_al_2019 Tetzlaff_2015 Tsodyks_Pawelzik_Markram_1998
-        Tsodyks_Uziel_Markram_2000 Wang_2002""",
-    "in every step": """example_2_gchi_astrocyte example_3_io_synapse example_4_rsmean example_4_synrel
-        Izhikevich_2007""",
-    "linked": "Brette_Guigon_2003 homeostatic_stdp_at_inhibitory_synapes reliability",
-    "can only add": "Clopath_et_al_2010_homeostasis Clopath_et_al_2010_no_homeostasis",
-    "only spikes travel": "custom_events",
-    "single precision": "float_32_64_benchmark",
+    "also uses that": "Clopath_et_al_2010_homeostasis Clopath_et_al_2010_no_homeostasis",
+    "cannot be timed apart": "Wang_2002 float_32_64_benchmark",
     "no compiled program": "example_3_bisection_standalone",
     "became NaN": "standalone_multiplerun",
 }

@@ -9,6 +9,7 @@ import pytest
 from tools.simulators.thresholds import move_thresholds
 
 from .comparing import assert_as_in_brian, assert_same, outcome_of, run_script
+from .coupled_scripts import CoupledScript
 from .random_scripts import Script
 
 SEEDS = range(*map(int, os.environ.get("BRIAN_SEEDS", "0:40").split(":")))
@@ -21,10 +22,20 @@ def test_a_random_script_gives_what_brian_gives(seed: int) -> None:
     assert_as_in_brian(text, **layout)
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_it_does_so_too_with_synapses_that_act_in_every_step(seed: int) -> None:
+    print(text := str(CoupledScript(seed)))
+    layout: dict[str, Any] = {"ranks": 3, "placement": "interleaved"} if seed % 4 == 0 else {}
+    assert_as_in_brian(text, **layout)
+
+
 @pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) // 2])
-def test_it_does_so_too_with_rules_and_other_thresholds(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("writer", [Script, CoupledScript])
+def test_it_does_so_too_with_rules_and_other_thresholds(
+    writer: type[Script], seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     move_thresholds(monkeypatch, "brian2", seed)
-    print(text := str(Script(-1 - seed)))
+    print(text := str(writer(-1 - seed)))
     # A rule draws other synapses than Brian, and takes other numbers from NumPy's generator.
     text = re.sub(r"(?m)^(S\d)\.connect\(.*", r"\g<0>; seed(2)", text)
     drawn = run_script(text[: re.search(r"(?m)^(store|run)\(", text).start()])  # type: ignore[union-attr]

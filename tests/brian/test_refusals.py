@@ -13,36 +13,70 @@ CONNECTED = "; S.connect()"
 @pytest.mark.parametrize(
     ("line", "words"),
     [
-        ("S = Synapses(G, G, 'x_post = v_pre : 1 (summed)')" + CONNECTED, "summed"),
-        ("S = Synapses(G, G, 'ds/dt = -s/ms : 1 (clock-driven)')" + CONNECTED, "event-driven"),
-        ("H = NeuronGroup(4, 'y : 1 (linked)'); H.y = linked_var(G, 'v')", "linked"),
-        ("S = Synapses(G, G, on_pre='x += v_pre')" + CONNECTED, "v_pre changes during the run"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='v = w'); S.connect(); S.w = 'i'", "w differs between synapses"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='w += rand()')" + CONNECTED, "random numbers"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v = w')" + CONNECTED, "can only add"),
         (
-            "S = Synapses(G, G, 'w : 1', on_post='w += 1', delay={'post': ms})" + CONNECTED,
-            "on_post has a delay",
+            "S = Synapses(G, G, 'w : 1', on_pre='v = w'); S.connect(n=5); S.w = 'i'",
+            "w differs between synapses",
+        ),
+        ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v = w')" + CONNECTED, "can only add"),
+        ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v += w*v')" + CONNECTED, "cannot read it"),
+        (
+            "S = Synapses(G, G, on_pre='x_pre += 1; x_post *= 2')" + CONNECTED,
+            "also uses that at the other end",
+        ),
+        (
+            "H = NeuronGroup(4, 'y : 1 (linked)'); H.y = linked_var(G, 'v'); H.run_regularly('y = 0')",
+            "linked",
+        ),
+        (
+            "H = NeuronGroup(2, 'y : 1 (linked)\\nz : 1\\nk : integer'); "
+            "H.y = linked_var(G, 'v', index='k'); H.run_regularly('z = y; k = 1')",
+            "index of the linked variable",
+        ),
+        (
+            "A = Synapses(G, G, on_pre='x += 1'); B = Synapses(G, G, on_post='x += 1'); A.connect(); "
+            "B.connect(); G.run_regularly('x *= 2', when='synapses')",
+            "between other synapses",
         ),
         (
             "S = Synapses(G, G, on_pre='x += 1', delay=ms); S.connect(); run(1.5*ms); S.delay = 2*ms",
             "on their way",
         ),
+        (
+            "A, B = (NeuronGroup(1, 'du/dt = 1/ms : 1 (unless refractory)', threshold='u > 1', "
+            "refractory=ms) for _ in 'ab'); S = Synapses(A, B, on_pre='u_post += u_pre'); S.connect()",
+            "wrong neuron is refractory",
+        ),
         ("H = NeuronGroup(1, 'dy/dt = y/ms : 1', method='gsl')", "GSL"),
         ("H = NeuronGroup(1, 'dy/dt = 1/ms : 1', dtype=np.float32)", "single precision"),
         ("H = NeuronGroup(1, 'dy/dt = log(y - 1)/ms : 1', method='euler')", "y became NaN"),
         ("S = Synapses(G, G, 'w : 1', on_pre='w = log(w - 1)')" + CONNECTED, "w became NaN"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='x += w; w = 9*w + 1'); S.connect(); run(9*ms)", "clip"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='v += w', on_post='w = v')" + CONNECTED, "cannot read v"),
+        ("S = Synapses(G, G, 'w : 1', on_pre='x += w; w = 9*w + 1'); S.connect(); run(19*ms)", "clip"),
         ("run(1*ms, report=lambda *_: stop())", "network_operation"),
         ("M = StateMonitor(G, 'v', True, dt=0.123*ms)", "whole multiple"),
         ("M = SpikeMonitor(G, when='start')", "before the threshold"),
-        ("f = check_units(a=1, result=1)(lambda a: a); G.run_regularly('x = f(v)')", "written in Python"),
+        (
+            "f = check_units(a=1, result=1)(lambda a: a); H = NeuronGroup(1, '', threshold='f(i) > 0')",
+            "written in Python",
+        ),
         ("set_device('runtime'); H = NeuronGroup(1, ''); set_device('ranvier')", "another device"),
         (
-            "S = Synapses(G, G, 'w : 1', on_pre='w += 1', on_post='w *= 2'); S.connect(); "
-            "M = StateMonitor(S, 'w', True, when='synapses')",
+            "A = Synapses(G, G, on_pre='x += 1', on_post='v += 0.1'); A.connect(); "
+            "O = NetworkOperation(lambda: 0, when='synapses')",
             "between other synapses",
+        ),
+        ("O = NetworkOperation(lambda: restore()); store()", "restore is called during a run"),
+        ("S = Synapses(G, G); S.connect(); O = NetworkOperation(lambda: S.connect())", "connect is called"),
+        ("O = NetworkOperation(lambda: setattr(defaultclock, 'dt', ms))", "changes dt"),
+        (
+            "S = Synapses(G, G, on_pre='x += 1'); S.connect(); "
+            "O = NetworkOperation(lambda: setattr(S, 'delay', ms), when='end')",
+            "delays are changed during a run",
+        ),
+        ("M = type('Own', (SpikeMonitor,), {'run': print})(G)", "`run` method of its own"),
+        ("R = CodeRunner(G, 'group_variable_set', code='x = 1')", "template"),
+        (
+            "P = SpikeGeneratorGroup(1, [0], [0]*ms); M = SpikeMonitor(P); run(0.1*ms); P.active = False",
+            "repeat in every step",
         ),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),

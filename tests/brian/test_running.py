@@ -179,6 +179,10 @@ run(5*ms); B.active = True; run(5*ms)""")
         "run(3*ms); G.active = False; run(2*ms); G.active = True; S.post.active = False; run(3*ms)",
         "G.active = S.active = M.active = False; run(2*ms)",
         "S.post.when = 'end'; run(9*ms)",
+        "X = StateMonitor(S, 'w', [7, 1], when='synapses'); run(9*ms)",
+        "magic_network.schedule = 'start groups synapses thresholds resets end'.split(); S.delay = 0.2*ms; "
+        "P = SpikeGeneratorGroup(1, [0, 0], [0, 3.9]*ms); B = Synapses(P, G, on_pre='v += 0.3'); "
+        "B.connect(); run(4*ms); run(5*ms)",
         "X = StateMonitor(S, ['a', 'v_post'], [7, 1], dt=0.3*ms); run(9*ms); X.record_single_timestep()",
         "X = StateMonitor(S, ['a', 'lastupdate'], [7, 1], dt=0.3*ms, when='end'); run(9*ms)",
         "S.run_regularly('w = w/2 + a + 0.001*v_post', dt=2*ms, when='end'); run(9*ms)",
@@ -193,6 +197,42 @@ def test_a_rarer_way_to_run_gives_what_brian_gives(lines: str) -> None:
 S = Synapses(G, G, {STDP}); S.connect(j="(7*i) % 1000"); S.w = 0.01
 W = StateMonitor(S, "w", [999, 3])
 {lines}""")
+
+
+@pytest.mark.parametrize(
+    "weights",
+    [[0.1, 0.3, 0.7], [1e-12, 1e-6, 1e3], [1e-15, 1e-3, 2e-3, 3e-3, 4e-3, 1e6]],
+    ids=["few", "few and far apart", "many"],
+)
+def test_a_light_weight_keeps_its_digits_beside_heavy_ones(weights: list[float]) -> None:
+    ours = outcome_of(f"""
+        G = NeuronGroup({len(weights)}, "v : 1\\nu : 1", threshold="t == 0*ms")
+        S = Synapses(G, G, "w : 1", on_pre="v += w"); S.connect(j="i"); S.w = {weights}
+        each = [Synapses(G, G, on_pre=f"u += {{it}}") for it in S.w]
+        for nth, it in enumerate(each):
+            it.connect(i=0, j=nth)
+        Network(G, S, each).run(1*ms)
+    """)
+    for name in "G.v", "G.u":
+        np.testing.assert_allclose(ours[name], weights, rtol=0 if len(weights) <= 4 else 1e-12)
+
+
+@pytest.mark.parametrize("step", [1e-21, 1e-9, 1e9])
+def test_weights_that_are_learnt_from_0_can_have_any_size(step: float) -> None:
+    assert_as_in_brian(f"""{LARGE}
+H = NeuronGroup(1000, "q : 1", threshold="True")
+S = Synapses(G, H, "w : 1", on_pre="q += w", on_post="w += {step}"); S.connect(j="i")
+run(9*ms)""")
+
+
+def test_an_operation_can_store_the_network_and_take_a_sample() -> None:
+    assert_as_in_brian(f"""{LARGE}
+S = Synapses(G, G, on_pre="x += 1", delay=2*ms); S.connect(j="i")
+V = StateMonitor(G, "v", [0, 7], dt=3*ms)
+@network_operation(dt=5*ms)
+def act():
+    V.record_single_timestep(); net.store()
+net = Network(collect()); net.run(9*ms); net.restore(); net.run(3*ms)""")
 
 
 def test_an_operation_can_use_arrays_that_it_took_before_the_run() -> None:

@@ -1,14 +1,12 @@
 """Work that grows faster than the job. It is counted, and not timed."""
 
-import cProfile
+import json
 from pathlib import Path
 
-import ranvier as rv
-
-from .counting import instructions, system_calls
-from .expecting import fails_with, require
-from .lab import RANVIER, Lab, output, python
-from .models import fast, firing, network
+from .counting import bytes_read, instructions, system_calls
+from .expecting import fails, fails_with, require
+from .lab import RANVIER, Lab, output, python, ranvier
+from .models import assemblies, fast, firing, network
 
 
 @fails_with("is_union", True, control=False)
@@ -25,70 +23,6 @@ def test_a_projection_between_large_unions_is_checked_in_proportion(lab: Lab, is
 
     growth = work(100) / work(25)
     require(growth < 19, f"16 times the pairs take {growth} times the instructions")
-
-
-@fails_with("reading", "weights", control="spikes")
-def test_a_script_that_reads_each_stage_is_run_again_in_proportion(reading: str) -> None:
-    """The state of each stored stage is computed from time 0, and not from that of the stage before."""
-
-    def work(reads: int) -> int:
-        script = python(f"""
-            import ranvier as rv
-            model = rv.Model()
-            E = model.add_population("E", 20, params={{"I_e": 400}})
-            model.connect(E, E, rv.FixedIndegree(5), weight=1, delay=1, synapse_model="stdp_synapse")
-            simulation = rv.Simulation(model, "store{reads}", threads=1, window=10, progress=False)
-            simulation.advance(5)
-            E.set(V_m=-60)
-            simulation.advance(5)
-            for stage in range(12):
-                run = simulation.run(10)
-                if stage < {reads}:
-                    run.{reading}()
-            simulation.close()
-        """)
-        output(*script)
-        # Whatever computes the first window has to open its inputs.
-        first = min(Path(f"store{reads}/inputs").rglob("*.part"))
-        return sum(first.name in it for it in system_calls("openat", "-f", *script))
-
-    more = work(11) - work(1)
-    require(more < 10, f"ten more stages that are read open the first window {more} times")
-
-
-@fails_with("rule", "one_to_one", control="all_to_all")
-def test_a_voltmeter_for_each_neuron_is_read_in_proportion(rule: str) -> None:
-    """`Recorders._samples` reads the store once for each meter, and each time the samples of all."""
-    script = f"""
-        import ranvier.nest as nest
-        nest.setup(threads=1, window=1000)
-        meters = nest.Create("voltmeter", 300 if "{rule}" == "one_to_one" else 1)
-        cells = nest.Create("iaf_psc_alpha", 300, {{"I_e": nest.random.uniform(0, 300)}})
-        nest.Connect(meters, cells, "{rule}")
-        nest.Simulate(100)
-        nest.get_run()
-        so_far = lambda: int(open("/proc/self/io").read().split()[1])
-        before = so_far()
-        meters.get("events")
-        print(so_far() - before)
-    """
-    each = int(output(*python(script))) / 30_000
-    require(each < 200, f"{each} bytes were read for each sample")
-
-
-@fails_with("defaults", '{"weight_recorder": recorder}', control="{}")
-def test_a_weight_recorder_does_not_stop_the_run_in_every_step(defaults: str) -> None:
-    """`WeightTap.next_stop` stops after each `min_delay` if the sources are neurons, here for six spikes."""
-    script = f"""
-        import ranvier.nest as nest
-        nest.local_num_threads = 1
-        cells, recorder = nest.Create("iaf_psc_alpha", 2, {{"I_e": 400.0}}), nest.Create("weight_recorder")
-        nest.CopyModel("stdp_synapse", "rule", {defaults})
-        nest.Connect(cells[0], cells[1], syn_spec={{"synapse_model": "rule", "delay": 0.1}})
-        nest.Simulate(200)
-    """
-    messages = len(system_calls("sendto,writev", *python(script)))
-    require(messages < 200, f"2,000 steps took {messages} messages")
 
 
 @fails_with("neurons", 33_000, control=1000)
@@ -115,16 +49,103 @@ def test_a_loop_is_run_again_without_a_save_for_each_read(neurons: int) -> None:
     require(each < 1500, f"a read takes {each} instructions for each neuron of the model")
 
 
-@fails_with("is_drawn", True, control=False)
-def test_setting_each_neuron_in_turn_takes_work_in_proportion(is_drawn: bool) -> None:
-    """Each distribution is an exception to the population's value, which all later checks see."""
+@fails_with("has_whole_model", False, control=True)
+def test_a_script_that_is_run_again_reads_its_edits_once(has_whole_model: bool) -> None:
+    """A change of `record` stores the whole model, and the edits before that are then not needed.
 
-    def work(size: int) -> int:
-        cells = rv.Model().add_population("E", size)
-        with cProfile.Profile() as profile:
-            for index in range(size):
-                cells[[index]].set(I_e=rv.Uniform(index, index + 1) if is_drawn else index)
-        return sum(entry.callcount for entry in profile.getstats())
+    The control shows that each stage's state is computed from that of the stage before, and not from time 0.
+    """
 
-    growth = work(800) / work(200)
-    require(growth < 8, f"4 times the neurons take {growth} times the calls")
+    def work(reads: int) -> int:
+        script = python(f"""
+            import ranvier as rv
+            model = rv.Model()
+            E = model.add_population("E", 20, params={{"I_e": 400}})
+            model.connect(E, E, rv.FixedIndegree(5), weight=1, delay=1, synapse_model="stdp_synapse")
+            simulation = rv.Simulation(model, "store{reads}", threads=1, window=10, progress=False)
+            simulation.advance(5)
+            E.set(V_m=-60)
+            simulation.advance(5)
+            if {has_whole_model}:
+                model.set("populations.E.record.spikes", False)
+            for stage in range(12):
+                run = simulation.run(10)
+                if stage < {reads}:
+                    run.weights()
+            simulation.close()
+        """)
+        output(*script)
+        first = min(Path(f"store{reads}/inputs").rglob("*.part"))
+        return sum(first.name in it for it in system_calls("openat", "-f", *script))
+
+    more = work(11) - work(1)
+    require(more < 10, f"ten more stages that are read open the first window {more} times")
+
+
+@fails_with("duration_ms", 1100, control=900)
+def test_a_long_simulate_does_not_commit_all_weights(duration_ms: int) -> None:
+    """A call of over 10⁸ steps times neurons is a launch of its own, and so is the first."""
+    script = f"""
+        import ranvier.nest as nest
+        nest.setup("stores", threads=1, window=1e6)
+        cells = nest.Create("iaf_psc_delta", 10_000)
+        nest.Connect(cells, cells, "one_to_one", {{"synapse_model": "stdp_synapse"}})
+        nest.Simulate(1)
+        for _ in range(3):
+            nest.Simulate({duration_ms})
+        print(len(nest.get_run().windows()))
+    """
+    commits = int(output(*python(script)))
+    require(commits <= 2, f"four calls have made {commits} commits")
+
+
+@fails_with("others", 18_000_000, control=1)
+def test_the_weights_of_many_projections_are_read_in_proportion_from_a_large_state(
+    lab: Lab, others: int
+) -> None:
+    """A state of over 256 MiB is read in place, and not copied. Here other neurons make it that large."""
+    model = assemblies(10, are_parts=True)
+    model["populations"].append(firing("others", others))
+    lab.run(model, "--window=1", duration_ms=0.1)
+    assert (sum(it.stat().st_size for it in lab.store.glob("state/*/*")) > 256 << 20) == (others > 1)
+    each = bytes_read(lambda: ranvier("weights", lab.store)) / 40_000
+    require(each < 200, f"{each} bytes were read for each synapse")
+
+
+@fails_with("machines", 8, control=2)
+def test_the_record_of_a_commit_does_not_grow_with_the_machines(lab: Lab, machines: int) -> None:
+    """It lists each machine's part of the state, and each rank's times."""
+    model = network([firing(f"E{nth}", 100) for nth in range(8)], [])
+    options = "--machines", machines, "--min-machines", machines, "--placement=area", "--window=5"
+    for machine in [lab.launch(model, *options, duration_ms=10) for _ in range(machines)]:
+        assert machine.wait() == 0
+    listed = len(json.dumps(lab.records("commit")[-1]["state"]))
+    require(listed < 800, f"the list of the state takes {listed} bytes")
+
+
+@fails
+def test_weights_that_were_just_set_are_read_in_proportion() -> None:
+    """For each piece of the answer, `PlasticProjection::list` makes the assignment to all synapses again.
+
+    A script that is run again computes the answer in its own process, where that can be counted.
+    """
+
+    def work(steps: int) -> int:
+        script = python(f"""
+            import ranvier as rv
+            model = rv.Model()
+            E = model.add_population("E", 1000)
+            model.connect(E, E, rv.FixedIndegree(1000), weight=1, delay=1, synapse_model="stdp_synapse")
+            with rv.Simulation(model, "store{steps}", threads=1, progress=False) as simulation:
+                simulation.advance(1)
+                simulation.set_weights(2)
+                if {steps}:
+                    simulation.advance(0.1)
+                simulation.weights()
+                simulation.advance(1)
+        """)
+        output(*script)
+        return instructions(*script)
+
+    ratio = work(steps=0) / work(steps=1)
+    require(ratio < 1.1, f"a read before the next step takes {ratio} times the instructions of one after it")

@@ -1,20 +1,11 @@
 """Runs that take more memory than `plan` says and `--memory` allows. On a cluster, the job is killed."""
 
-import re
-from pathlib import Path
-
 import numpy as np
 
-import ranvier as rv
-
 from .expecting import fails_with, require
-from .lab import QUIET, RANVIER, Lab, children_of, execute
-from .models import Tree, cells, fast, firing, learning, network, stdp
-
-
-def peak_mib(pid: int) -> float:
-    (kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
-    return int(kib) / 1024
+from .lab import RANVIER, Lab, execute
+from .long_list import LONG_LIST, peak_and_plan
+from .models import Tree, cells, fast, firing, network, stdp
 
 
 @fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
@@ -38,22 +29,13 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
     require(saved_mib < planned_mib, f"its state alone takes {saved_mib} MiB of {planned_mib}")
 
 
-@fails_with("sets_weights", True, control=False)
-def test_a_list_whose_weights_are_set_stays_within_the_plan(sets_weights: bool) -> None:
-    """A block then keeps each synapse with its weights, and a commit copies those."""
-    model, places = rv.Model(), np.arange(8_000_000)
-    neurons = model.add_population("E", 4000)
-    model.connect(neurons, neurons, rv.FromArrays(places % 4000, places // 2000, 1 + places % 7), delay=1)
-    planned_mib = rv.plan(model, 2, threads=1)["memory_per_rank_mib"]
-    with rv.Simulation(model, "store", **QUIET) as simulation:
-        simulation.advance(1)
-        if sets_weights:
-            simulation.scale_weights(0.5)
-        simulation.advance(1)
-        (rank,) = children_of(simulation.results.status()["machines"][0]["pid"])
-        taken_mib = peak_mib(rank)
-    # The slack keeps the control, which takes nine tenths of the plan, clear of chance.
-    require(taken_mib <= 1.2 * planned_mib, f"its rank took {taken_mib} MiB of {planned_mib}")
+@fails_with("is_array", True, control=False)
+def test_an_array_of_weights_stays_within_the_plan(is_array: bool) -> None:
+    """Each rank gets the whole array, in several copies."""
+    taken_mib, planned_mib = peak_and_plan(
+        lambda it: it.set_weights(np.ones(LONG_LIST) if is_array else 1), sets_weights=True, ranks=8
+    )
+    require(taken_mib <= 1.2 * planned_mib, f"a rank took {taken_mib} MiB of {planned_mib}")
 
 
 @fails_with("exceptions", [{"neurons": [0], "value": -56}], control=None)
@@ -69,17 +51,6 @@ def test_a_huge_model_with_values_by_neuron_is_refused_without_an_abort(
     require("memory allocation" not in done.stderr, done.stderr)
     assert done.returncode == 1
     assert "does not fit" in done.stderr
-
-
-@fails_with("is_recorded", False, control=True)
-def test_a_large_run_without_recorded_spikes_is_forked(lab: Lab, is_recorded: bool) -> None:
-    """A lot of neurons is computed from the committed spikes of the others."""
-    (model := learning(5000, 500))["populations"][0]["record"] = {"spikes": is_recorded}
-    lab.run(model, duration_ms=2)
-    lab.store = lab.folder / "fork"
-    fork = lab.launch(model, "--from=store@1", "--memory=30MiB", "--machines=2", "--min-machines=2")
-    lab.wait_for(lambda: lab.records("epoch") or not fork.is_alive())
-    require(lab.records("epoch"), fork.last_words())
 
 
 @fails_with("current", 400, control=0)

@@ -42,10 +42,3 @@ def test_a_parameter_of_a_random_refractory_period_may_leave_zero(period: str) -
         with require_no("which its state lacks"):
             neurons.set(k=0.1)
             simulation.run(30)
-
-
-@fails_with("number", -2, control=1)
-def test_a_projection_that_is_not_there_is_refused_with_a_reason(number: int) -> None:
-    run = simulate(one_synapse({"equations": "w : 1", "on_pre": "w += 1"}, []), 1)
-    with require_no("negative int to unsigned"):
-        assert "projection" in refusal(lambda: run.weights(projection=number))

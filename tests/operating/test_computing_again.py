@@ -79,6 +79,40 @@ def test_a_network_that_needs_several_machines_stays_within_the_memory(lab: Lab,
     ranvier("verify", stores[0])
 
 
+@pytest.mark.parametrize("going_on", [["--from=store@3"], ["--change-at=3", "--overwrite", STRONGER]])
+def test_a_network_that_cannot_be_computed_in_lots_is_paged(lab: Lab, going_on: list[str]) -> None:
+    """Lots take the recorded spikes of their sources, and give no window that is cut short."""
+    (model := learning(5000, 500))["populations"][0]["record"] = {"spikes": "--overwrite" in going_on}
+    lab.run(model, "--window=2", duration_ms=6)
+    stores = ["store", "copy"] if "--overwrite" in going_on else ["fork", "other"]
+    shutil.copytree("store", "copy")
+    lab.store = Path(stores[0])
+    options = [*going_on, "--memory=30MiB", "--machines=2", "--min-machines=2"]
+    first = lab.launch(model, *options, duration_ms=8, prefix=["env", f"TMPDIR={lab.folder}"])
+    lab.wait_for(lambda: any(it["until"] == 80 for it in lab.records("epoch")) or not first.is_alive())
+    assert first.is_alive(), first.last_words()
+    assert first.says("pages the network")
+    first.send(signal.SIGTERM)
+    first.wait()
+    outcomes = []
+    for lab.store in map(Path, stores):
+        digest = lab.run(model, *going_on, duration_ms=8)["spike_digest"]
+        outcomes.append((digest, ranvier("weights", lab.store, "--digest")))
+    assert outcomes[0] == outcomes[1]
+    ranvier("verify", stores[0])
+
+
+def test_it_is_refused_if_tmpdir_cannot_take_it(lab: Lab) -> None:
+    (model := learning(5000, 500))["populations"][0]["record"] = {"spikes": False}
+    lab.run(model, duration_ms=2)
+    lab.store = Path("fork")
+    words = lab.words(
+        model, "--from=store@1", "--memory=30MiB", "--machines=2", "--min-machines=2", duration_ms=2
+    )
+    done = execute("env", "TMPDIR=/dev/shm", RANVIER, *words)
+    assert (done.returncode, "lies in memory too" in done.stderr) == (1, True)
+
+
 def test_a_fork_says_that_it_waits_for_a_full_disk(lab: Lab) -> None:
     Path("disk").mkdir()
     filling = 'mount -t tmpfs -o size=64k none disk && { cat /dev/zero >disk/fill 2>&-; exec "$@"; }'
@@ -108,3 +142,17 @@ def test_two_machines_finish_a_fork_that_fits_neither(lab: Lab) -> None:
     machines = [lab.launch(model, *options, duration_ms=2) for _ in range(2)]
     assert [it.wait() for it in machines] == [0, 0], machines[0].last_words()
     assert ranvier("spikes", "fork") == ranvier("spikes", "store", "--from=1")
+
+
+def test_each_lot_computes_the_neurons_whose_variables_it_reads(lab: Lab) -> None:
+    model = learning(20_000, 1000)
+    model["populations"][0]["record"] = {"V_m": {"neurons": {"step": 999}}}
+    model["populations"].append({"name": "R", "size": 50, "model": "tanh_rate_ipn"})
+    rates = {"rule": {"fixed_indegree": 2}, "synapse_model": "rate_connection", "weight": 9, "delay": 0.7}
+    model["projections"] += [{"source": "R", "target": target, **rates} for target in "ER"]
+    lab.run(model, duration_ms=2)
+    lab.store = Path("fork")
+    options = ["--from=store@1", "--memory=250MiB", "--machines=2", "--min-machines=2", "--timeout=60"]
+    machines = [lab.launch(model, *options, duration_ms=2) for _ in range(2)]
+    assert [it.wait() for it in machines] == [0, 0], machines[0].last_words()
+    assert ranvier("samples", "fork", "V_m") == ranvier("samples", "store", "V_m", "--from=1")

@@ -80,3 +80,19 @@ def test_a_script_removes_the_run_that_it_has_retired_and_then_its_store() -> No
         rv.remove("store", retired=rv.remove("store"))
     with pytest.raises(rv.NoRunError):
         simulation.results.spikes()
+
+
+def test_a_script_that_begins_again_at_the_fork_of_an_extended_warm_up_is_told_the_time(lab: Lab) -> None:
+    """The stores are just as if the user had lengthened the warm-up, and now wanted a later fork."""
+    launch = ["run", lab.file_of(pair(20)), "--threads=1"]
+    fork = ["--out=fork", "--duration=60"]
+    script = [["--out=warm", "--duration=50"], [*fork, "--from=warm"], ["--out=warm", "--duration=100"]]
+    for line in script:
+        ranvier(*launch, *line)
+    spikes = ranvier("spikes", "fork")
+    refused = execute(RANVIER, *launch, *script[1])
+    assert refused.returncode == 1
+    assert "to go on with the fork that is there, name warm@50" in refused.stderr
+    for line in [[*fork, "--from=warm@50"], *script]:
+        ranvier(*launch, *line)
+    assert ranvier("spikes", "fork") == spikes

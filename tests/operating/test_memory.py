@@ -6,7 +6,10 @@ import re
 import pytest
 from known_issues.counting import bytes_read
 from known_issues.lab import RANVIER, Lab, call, execute, ranvier
+from known_issues.long_list import peak_and_plan
 from known_issues.models import Tree, assemblies, cells, fast, firing, learning, network, stdp
+
+import ranvier as rv
 
 SPACE = {"positions": {"extent": [1, 1]}}
 NEAR = {"p": "gaussian(distance, 0, 0.2)"}
@@ -111,3 +114,14 @@ def test_many_spike_times_run_in_the_least_memory_that_is_accepted(lab: Lab) -> 
 def test_one_exception_does_not_count_as_a_list(lab: Lab) -> None:
     initial = {"V_m": {"all": -70, "except": [{"neurons": [0], "value": -56}]}}
     assert peak_mib(lab, network([cells("E", 10**6, initial=initial)], []), 200, 2) < 200
+
+
+@pytest.mark.parametrize("sets_weights", [False, True], ids=["read", "set"])
+def test_a_list_whose_weights_are_read_or_set_stays_within_the_plan(sets_weights: bool) -> None:
+    def use(simulation: rv.Simulation) -> None:
+        if sets_weights:
+            simulation.scale_weights(0.5)
+        simulation.weights()
+
+    taken_mib, planned_mib = peak_and_plan(use, sets_weights=sets_weights)
+    assert taken_mib <= 1.2 * planned_mib

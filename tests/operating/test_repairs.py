@@ -129,3 +129,17 @@ def test_a_repair_does_not_succeed_without_the_copies(lab: Lab, bucket: Bucket) 
     repair = lab.start(RANVIER, "verify", "--repair", "s3://bucket/run")
     lab.wait_for(lambda: repair.says("log-copies") or not repair.is_alive())
     assert repair.exit_code(0) != 0
+
+
+def test_a_live_run_that_another_tool_has_copied_in_the_documented_order_is_repaired() -> None:
+    """The run commits and begins an epoch during the copy, so the copied log names a state that is gone."""
+    model = rv.Model.from_dict(pair(20))
+    with rv.Simulation(model.copy(), "store", **QUIET) as simulation:
+        simulation.run(50)
+        for name in "run-log", "headers", "log":
+            shutil.copytree(f"store/{name}", f"backup/{name}")
+        for name in "spikes", "state", "log-copies":
+            simulation.run(30)
+            shutil.copytree(f"store/{name}", f"backup/{name}")
+    ranvier("verify", "--repair", "backup")
+    assert rv.run(model, "backup", 150, **QUIET).digest == rv.run(model, 150, **QUIET).digest

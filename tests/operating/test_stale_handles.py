@@ -1,4 +1,4 @@
-"""A client of NFS answers one call with ESTALE."""
+"""Calls on a file fail for a moment, as when a client of NFS answers with ESTALE."""
 
 from pathlib import Path
 
@@ -46,3 +46,18 @@ def test_a_launch_outlasts_one_stale_handle(lab: Lab, fault: str) -> None:
         faulty = ["env", f"{fault}={nth}", f"LD_PRELOAD={Path('stale.so').resolve()}", RANVIER]
         output(*faulty, "run", lab.store, "--out", lab.store, "--duration", 1 + nth, "--threads=1")
     assert lab.committed() == 70
+
+
+@pytest.mark.parametrize("error", ["EIO", "ESTALE"])
+@pytest.mark.parametrize("call", ["openat", "statx", "pread64"])
+def test_a_launch_outlasts_failed_calls_on_its_list(lab: Lab, call: str, error: str) -> None:
+    """Each thread's calls fail three times in a row, from its first, its second or its third on."""
+    file = lab.folder / "list.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"source": [0, 1], "target": [1, 2]}), file)
+    listed = {"source": "E", "target": "E", "rule": {"list": file.name}, "weight": 1, "delay": 1}
+    model = lab.file_of(network([cells("E", 3)], [listed]))
+    for nth in range(1, 4):
+        fault = f"inject={call}:error={error}:when={nth}..{nth + 2}"
+        tracer = ["strace", "-f", "-o", "calls", "-P", file, "-e", f"trace={call}", "-e", fault]
+        output(*tracer, RANVIER, "run", model, f"--out=store{nth}", "--duration=1", "--threads=1")
+        assert "INJECTED" in Path("calls").read_text()

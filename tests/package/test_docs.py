@@ -28,6 +28,7 @@ from .support import ROOT
         "plasticity.md",
         "short-term.md",
         "synapses.md",
+        "coupling.md",
         "statistics.md",
         "signals.md",
         "sweeps.md",

@@ -68,7 +68,7 @@ def test_synapses_are_those_that_the_command_prints(model: rv.Model) -> None:
 
 
 def test_lists_from_arrays_and_from_parquet_give_those_synapses() -> None:
-    rows: dict[str, list[float]] = {"source": [2, 0, 1], "target": [1, 1, 0], "weight": [1.5, -2.0, 4.0]}
+    rows: dict[str, Any] = {"source": [2, 0, 1], "target": [1, 1, 0], "weight": [1.5, -2.0, 4.0]}
     pyarrow.parquet.write_table(pyarrow.table(rows), "list.parquet")
     for rule in rv.FromArrays(**rows), rv.FromParquet("list.parquet"):
         model = rv.Model()

@@ -9,11 +9,26 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from known_issues.faults import with_library
+from known_issues.lab import PATIENCE_S, python, within
 
 import ranvier as rv
 from ranvier import _command
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
+# A copy makes the folder of a part before it reads that part.
+PAUSE_AT_A_FOLDER = """
+#include <fcntl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/stat.h>
+
+int mkdir(const char *path, mode_t mode) {
+    static int has_paused;
+    if (strstr(path, FOLDER) && !has_paused++) raise(SIGSTOP);
+    return mkdirat(AT_FDCWD, path, mode);
+}
+"""
 
 
 def files(folder: str) -> list[Path]:
@@ -39,20 +54,70 @@ def test_a_run_that_is_saved_below_its_own_store_is_copied_once(model: rv.Model)
     assert len(files("store/backup")) <= before
 
 
-def test_a_run_that_goes_on_is_not_saved_even_if_it_seems_stopped(
-    model: rv.Model, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_each_copy_of_a_run_that_keeps_committing_is_whole_and_resumes(model: rv.Model) -> None:
     job = rv.start(model, "store", 1e8, window=1, threads=1)
     try:
         next(job.follow())
-        monkeypatch.setattr(rv.Run, "status", lambda _: {"state": "stopped"})
-        # A copy that falls between two commits is whole. Each try has more to copy, so soon one does not.
-        with pytest.raises(rv.UsageError, match="changed while it was copied"):  # noqa: PT012
-            for number in range(10_000):
-                rv.open("store").save(f"copies/{number}").verify()
+        copies = [rv.open("store").save(f"copies/{number}") for number in range(3)]
     finally:
         job.abort()
     assert not list(Path("copies").glob(".*"))
+    for copy in copies:
+        copy.verify()
+        later = copy.status()["committed_ms"] + 5
+        assert rv.run(model, copy.store, later, **QUIET).digest == rv.run(model, later, **QUIET).digest
+
+
+def oldest_state_ms(model: rv.Model) -> float:
+    """The name of a part holds its step."""
+    steps = (int(it.name.split("-")[1]) for it in Path("store").glob("state/*/*.part"))
+    return min(steps, default=0) * model.dt
+
+
+def save_across_a_commit(model: rv.Model, folder: str, *, loses_a_part: bool = False) -> tuple[str, float]:
+    """Save a live run, and pause that just before it reads this folder, until the run has a new state.
+
+    Return the errors of the saving script, and the time that the run had committed when the pause began.
+    """
+    pausing = with_library(PAUSE_AT_A_FOLDER.replace("FOLDER", f'"/store/{folder}/"'))
+    script = python("import ranvier; ranvier.open('store').save('copies/one')")
+    job = rv.start(model, "store", 1e8, window=1, threads=1)
+    try:
+        next(job.follow())
+        with subprocess.Popen([*pausing, *script], stderr=subprocess.PIPE, text=True) as saver:
+            try:
+                assert os.WIFSTOPPED(os.waitpid(saver.pid, os.WUNTRACED)[1])
+                before = rv.open("store").committed
+                assert within(PATIENCE_S, lambda: oldest_state_ms(model) > before + model.dt / 2)
+                assert rv.open("store").committed > before
+                if loses_a_part:
+                    min(Path("store").glob("spikes/*/*.part")).unlink()
+            finally:
+                saver.send_signal(signal.SIGCONT)
+            errors = saver.communicate()[1]
+        return errors if saver.returncode else "", before
+    finally:
+        job.abort()
+
+
+@pytest.mark.parametrize("folder", ["state", "spikes"])
+def test_a_commit_in_the_middle_of_a_copy_leaves_it_whole(model: rv.Model, folder: str) -> None:
+    errors, before = save_across_a_commit(model, folder)
+    assert not errors
+    assert list(Path("copies").iterdir()) == [Path("copies/one")]
+    (copy := rv.open("copies/one")).verify()
+    # The state is read first. If it is gone by then, the copy moves on to a later commit.
+    assert (copy.committed > before) == (folder == "state")
+    later = copy.committed + 5
+    assert rv.run(model, copy.store, later, **QUIET).digest == rv.run(model, later, **QUIET).digest
+
+
+def test_no_copy_is_left_if_a_part_goes_while_the_run_commits(model: rv.Model) -> None:
+    """A repair replaces parts in that way."""
+    errors, _ = save_across_a_commit(model, "spikes", loses_a_part=True)
+    assert "UsageError" in errors
+    assert "replaces its parts faster than they can be copied" in errors
+    assert not any(Path("copies").iterdir())
 
 
 def test_a_copy_is_durable_when_save_returns(model: rv.Model) -> None:

@@ -117,6 +117,13 @@ def test_a_time_in_single_precision_is_rounded_as_precise_times_says(
     assert simulated() == [(arrival, 0), (22, 1)]
 
 
+def test_a_delay_of_0_acts_before_the_next_step() -> None:
+    write_spikes("spikes.h5", lgn=[6.0])
+    Path("edges.csv").write_text("edge_type_id delay\n1 0\n")
+    assert set(rv.sonata.load("config.json").model.synapses().delay) == {0}
+    assert simulated() == [(6.1, 0)]
+
+
 def test_the_delay_of_a_type_does_not_take_the_precision_of_another_group() -> None:
     Path("edges.csv").write_text("edge_type_id syn_weight delay\n1 100 0.35\n")
     with h5py.File("edges.h5", "r+") as file:

@@ -114,15 +114,6 @@ def test_the_handlers_of_native_code_stay() -> None:
     assert ended_by(call) == 0
 
 
-def test_a_script_runs_where_the_kernel_lists_no_signal_handlers(monkeypatch: pytest.MonkeyPatch) -> None:
-    """GVisor's `/proc/self/status` has no line `SigCgt`."""
-    read = Path.read_bytes
-    monkeypatch.setattr(Path, "read_bytes", lambda path: read(path).replace(b"SigCgt:", b"Other:"))
-    model = rv.Model()
-    model.add_spike_source("cue", [[1.0, 2.5]])
-    assert rv.run(model, duration=5, **QUIET).spikes().times.tolist() == [1.0, 2.5]
-
-
 def stop_the_machines(number: int) -> None:
     """Signal the machines of this process's simulation, and wait until they have left."""
     machines = [it for it in descendants_of(os.getpid()) if is_machine(it)]

@@ -18,6 +18,7 @@ OTHERS = {
     "nest._network._NESTS_SEED",
     "nest._order._MOST_SORTED_STABLY",
     "nest._synapse_collection._MOST_PRINTED",
+    "nest._weight_recorders._NO_NUMBER",
     "nest._weights._ROOM_TO_GROW",
     "pynn.distributions._NORMAL_REACH",
     "pynn.distributions._WIDEST_LOGNORMAL",

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -57,6 +58,13 @@ def test_weights_are_written_as_parquet(trained: rv.Run, tmp_path: Path) -> None
     table = parquet.read_table(tmp_path / "weights.parquet")
     for name, column in trained.weights()._asdict().items():
         np.testing.assert_array_equal(table[name], column)
+
+
+@pytest.mark.parametrize("number", [-2, 9, 2**64])
+def test_a_projection_that_is_not_there_is_refused_with_a_reason(trained: rv.Run, number: int) -> None:
+    for read in (trained.weights, trained.weight_traces, partial(trained.replay_weights, None, None)):
+        with pytest.raises(rv.RanvierError, match="projection"):
+            read(projection=number)
 
 
 def test_a_choice_without_plastic_synapses_is_refused(trained: rv.Run) -> None:

@@ -10,6 +10,10 @@ Script: TypeAlias = Callable[[Any], Any]
 Both: TypeAlias = Callable[[Script], tuple[Any, Any]]
 """Gives what a script returns with Ranvier, and what with NEST."""
 
+WITHOUT_SPIKES = {"wilson_cowan", "gap_junction", "graded_synapse", "rate_connection"}
+"""The library's models that make no use of spikes. `test_coupling.py` has those that NEST has too."""
+WITHOUT_SPIKES |= {f"{it}_rate_ipn" for it in ("lin", "tanh", "sigmoid", "threshold_lin")}
+
 
 def assert_same(ours: Any, theirs: Any, place: str = "", within: float = 1e-9) -> None:
     if isinstance(theirs, dict):

@@ -251,6 +251,17 @@ def a_long_interval(nest: Any, differs: bool) -> Any:
     return synapses(found)
 
 
+@case("BESIDE_DOPAMINE")
+def another_rule_onto_the_same_neurons(nest: Any, differs: bool) -> Any:
+    cells = nest.Create("iaf_psc_exp", 5, {"I_e": [2775.0, 421.0, 598.0, 390.0, 2050.0]})
+    volume = nest.Create("volume_transmitter", params={"deliver_interval": 1 if differs else 1000})
+    nest.SetDefaults("stdp_dopamine_synapse", {"volume_transmitter": volume})
+    for model in "stdp_dopamine_synapse", "stdp_synapse":
+        nest.Connect(cells, cells, syn_spec={"synapse_model": model, "weight": 20.0, "delay": 2.0})
+    nest.Simulate(300.0)
+    return synapses(nest.GetConnections(synapse_model="stdp_synapse"))
+
+
 @case("CLOPATH")
 def a_short_max_delay(nest: Any, differs: bool) -> Any:
     nest.set(min_delay=1.0, max_delay=1.8 if differs else 1.9)
@@ -390,6 +401,40 @@ def delays_at_half_steps(nest: Any, differs: bool) -> Any:
     delay = (0.15 if differs else 0.151) + 0.7 * nest.spatial.distance
     nest.Connect(cells, cells, {"rule": "pairwise_bernoulli", "p": 1.0}, {"delay": delay})
     return synapses(nest.GetConnections())
+
+
+@case("WAVEFORM_RELAXATION")
+def gap_junctions(nest: Any, differs: bool) -> Any:
+    nest.use_wfr = differs
+    cells = nest.Create("hh_psc_alpha_gap", 2, {"I_e": [0.0, 50.0]})
+    nest.Connect(cells, cells, syn_spec={"synapse_model": "gap_junction", "weight": 20.0})
+    nest.Simulate(5.0)
+    return cells.V_m
+
+
+def rate_units(nest: Any, first_ms: float, then: Callable[[], Any]) -> Any:
+    units = nest.Create("lin_rate_ipn", 2, {"sigma": 0.0, "rate": 1.0})
+    nest.Connect(units, units, syn_spec={"synapse_model": "rate_connection_delayed", "delay": 2.0})
+    nest.Simulate(first_ms)
+    then()
+    nest.Simulate(10.0)
+    return units.rate
+
+
+@case("LOST_VALUES")
+def a_new_node_among_rate_units(nest: Any, differs: bool) -> Any:
+    return rate_units(nest, 4.0, lambda: differs and nest.Create("multimeter"))
+
+
+@case("LOST_VALUES")
+def a_new_connection_among_rate_units(nest: Any, differs: bool) -> Any:
+    ends = nest.Create("iaf_psc_exp"), nest.Create("spike_recorder")
+    return rate_units(nest, 4.0, lambda: differs and nest.Connect(*ends, syn_spec={"delay": 2.0}))
+
+
+@case("LOST_VALUES")
+def a_pause_of_rate_units(nest: Any, differs: bool) -> Any:
+    return rate_units(nest, 3.0 if differs else 4.0, lambda: None)
 
 
 @pytest.fixture(autouse=True)

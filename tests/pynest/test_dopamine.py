@@ -66,3 +66,22 @@ def test_its_bounds_can_be_set_one_by_one(both: Both) -> None:
         return synapses(nest.GetConnections())
 
     assert_same(*both(script))
+
+
+def test_many_spikes_may_come_just_before_the_end_of_an_interval(nest: Any, both: Both) -> None:
+    """Their synapses fill several batches, which the ranks go through three times."""
+    nest.setup(ranks=1, threads=1)
+
+    def script(nest: Any) -> Any:
+        nest.resolution = 0.5
+        cells = nest.Create("iaf_psc_alpha", 60, {"I_e": np.linspace(300, 2900, 60)})
+        nest.CopyModel(
+            "stdp_dopamine_synapse", "own", {"volume_transmitter": nest.Create("volume_transmitter")}
+        )
+        for seed in range(2):
+            delays = 1 + 0.5 * np.random.default_rng(seed).integers(0, 5, (60, 60))
+            nest.Connect(cells, cells, syn_spec={"synapse_model": "own", "delay": delays})
+        nest.Simulate(6.0)
+        return cells.V_m
+
+    assert_same(*both(script))

@@ -8,12 +8,15 @@ import pytest
 from ranvier import _native
 from ranvier._tree import parse
 
-from .comparing import Both, assert_same
+from .comparing import WITHOUT_SPIKES, Both, assert_same
 
 SYNAPSES = sorted(
-    {*parse(_native.synapse_models()), "stdp_synapse_hom", "tsodyks_synapse_hom"} - {"bernoulli_synapse"}
+    {*parse(_native.synapse_models()), "stdp_synapse_hom", "tsodyks_synapse_hom"}
+    - {"bernoulli_synapse", *WITHOUT_SPIKES}
 )
-NEURONS = sorted(parse(_native.neuron_models()).keys() - {"parrot_neuron", "ignore_and_fire"})
+NEURONS = sorted(
+    parse(_native.neuron_models()).keys() - {"parrot_neuron", "ignore_and_fire", *WITHOUT_SPIKES}
+)
 # The first makes spikes random, and NEST only shows the others.
 LEFT_OUT = {
     "lambda_0",

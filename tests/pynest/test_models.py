@@ -8,9 +8,9 @@ import pytest
 from ranvier import _native
 from ranvier._tree import parse
 
-from .comparing import Both, assert_same
+from .comparing import WITHOUT_SPIKES, Both, assert_same
 
-NEURONS = sorted(parse(_native.neuron_models()).keys() - {"parrot_neuron"})
+NEURONS = sorted(parse(_native.neuron_models()).keys() - {"parrot_neuron", *WITHOUT_SPIKES})
 GLIF = dict.fromkeys(["spike_dependent_threshold", "after_spike_currents", "adapting_threshold"], True)
 GIF = {"Delta_V": 1e-9, "q_stc": [30.0], "tau_stc": [8.0], "q_sfa": [6.0, 2.0], "tau_sfa": [10.0, 60.0]}
 PARAMS: dict[str, Any] = {"glif": GLIF, "gif": GIF, "ignore": {"rate": 73.0, "phase": 0.37}}

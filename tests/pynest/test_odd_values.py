@@ -25,6 +25,41 @@ def test_a_weight_may_lie_beyond_wmax(both: Both, model: str, size: int, sign: i
     assert_same(*both(script))
 
 
+@pytest.mark.parametrize(
+    "model",
+    ["stdp_synapse", "stdp_triplet_synapse", "stdp_dopamine_synapse", "clopath_synapse"]
+    + [f"stdp_nn_{it}_synapse" for it in ("symm", "restr", "pre_centered")],
+)
+@pytest.mark.parametrize(("size", "first"), [(3, 3.0), (3, 1.0), (50, 3.0)])
+def test_a_weight_of_any_rule_may_begin_or_be_set_above_wmax(
+    both: Both, model: str, size: int, first: float
+) -> None:
+    def script(nest: Any) -> Any:
+        nest.set(min_delay=1.0, max_delay=3.0)
+        is_clopath = model == "clopath_synapse"
+        sources = nest.Create("iaf_psc_exp", size, {"I_e": np.linspace(0, 1500, size)})
+        kind = "aeif_psc_delta_clopath" if is_clopath else "iaf_psc_exp"
+        targets = nest.Create(kind, size, {"I_e": np.linspace(0, 1300, size)})
+        nest.SetDefaults(model, {"Wmax": 2.0 / size})
+        if "dopamine" in model:
+            nest.Connect(sources[-1], volume := nest.Create("volume_transmitter"))
+            nest.SetDefaults(model, {"volume_transmitter": volume})
+        nest.Connect(sources, targets, syn_spec={"synapse_model": model, "weight": first / size})
+        seen = []
+        for weight in 5.0, 20.0, 1.0:
+            nest.Simulate(30.0)
+            seen += [synapses(nest.GetConnections(sources, targets)), targets.V_m]
+            nest.GetConnections(sources[-1], targets).weight = weight / size
+        return seen
+
+    assert_same(*both(script), within=1e-6)
+
+
+def test_a_delay_of_0_is_refused_as_in_nest_and_the_error_says_where_there_is_one(nest: Any) -> None:
+    with pytest.raises(nest.NESTErrors.BadDelay, match=r"ranvier\.Model"):
+        nest.Connect(cell := nest.Create("iaf_psc_exp"), cell, syn_spec={"delay": 0.0})
+
+
 def test_a_rule_may_be_far_lighter_than_its_neighbours(both: Both) -> None:
     def script(nest: Any) -> Any:
         groups = [nest.Create("iaf_psc_alpha", 50, {"I_e": 900.0 + it}) for it in range(3)]

@@ -54,7 +54,7 @@ AFTER_SIMULATE = [
     "cue.spike_weights = [900.0]",
     "nest.GetConnections(synapse_model='bernoulli_synapse').p_transmit = 0.0",
     "gamma.n_proc = 5",
-    "nest.GetConnections(synapse_model='stdp_synapse').weight = [1.0, 2.0, 3.0, 101.0]",
+    "nest.GetConnections(synapse_model='stdp_synapse').weight = [1.0, 2.0, 3.0, -1.0]",
     "nest.GetConnections(synapse_model='stdp_synapse').alpha = -1.0",
     "nest.SetDefaults('stdp_synapse_hom', {'lambda': -0.5})",
     "cells.Ca",
@@ -84,13 +84,16 @@ def test_a_refusal_comes_at_once_and_changes_nothing(nest: Any, line: str, time:
 def test_each_parameter_of_a_synapse_can_change_or_is_refused_when_it_is_set(nest: Any) -> None:
     for model in [it for it in nest.synapse_models if not it.endswith(("_hpc", "_lbl"))]:
         nest.ResetKernel()
-        nest.set(min_delay=1.0, max_delay=2.0)
+        is_at_once = model in ("gap_junction", "rate_connection_instantaneous")
+        nest.set(use_wfr=False, min_delay=0.1 if is_at_once else 1.0, max_delay=2.0)
         if "dopamine" in model:
             nest.SetDefaults(model, {"volume_transmitter": nest.Create("volume_transmitter")})
-        nest.Connect(cell := nest.Create("aeif_psc_delta_clopath"), cell, syn_spec=model)
+        neurons = {"gap": "hh_psc_alpha_gap", "rate": "lin_rate_ipn"}
+        cell = nest.Create(neurons.get(model.split("_")[0], "aeif_psc_delta_clopath"))
+        nest.Connect(cell, cell, syn_spec=model)
         nest.Simulate(1.0)
         for name, old in nest.GetConnections().get().items():
-            if isinstance(old, float):
+            if isinstance(old, float) and not (is_at_once and name == "delay"):
                 try:
                     if "_hom" in model or "dopamine" in model:
                         nest.SetDefaults(model, {name: 0.9 * old + 0.01})

@@ -5,13 +5,29 @@ from typing import Any
 import numpy as np
 import pytest
 
-from .comparing import Both, assert_same, assert_same_law, in_order, recorded, watch
+from .comparing import Both, assert_same, assert_same_law, in_order, recorded, synapses, watch
 
 
 def recorded_weights(nest: Any, sources: Any, model: str = "stdp_synapse") -> Any:
     nest.SetDefaults(model, {"weight_recorder": (recorder := nest.Create("weight_recorder"))})
     nest.Connect(sources, nest.Create("iaf_psc_exp", params={"I_e": 900.0}), syn_spec=model)
     return lambda: in_order(recorder.events)
+
+
+def test_a_recorder_follows_chosen_neurons_of_several_populations(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        cells = nest.Create("izhikevich", 30, {"I_e": np.linspace(20, 90, 30)})
+        cells += nest.Create("iaf_psc_delta", 30, {"I_e": np.linspace(500, 900, 30)})
+        recorder = nest.Create("weight_recorder", params={"senders": cells[20:45], "targets": cells[25::4]})
+        nest.CopyModel("stdp_synapse", "own", {"weight_recorder": recorder, "weight": 0.1, "Wmax": 0.2})
+        for delay in (0.5, 0.5, 1.5):
+            nest.Connect(cells, cells, syn_spec={"synapse_model": "own", "delay": delay})
+        for length in (20.2, 0.1, 30.0):
+            nest.Simulate(length)
+        assert len(set(recorder.events["senders"])) == 25
+        return in_order(recorder.events)
+
+    assert_same(*both(script))
 
 
 @pytest.mark.parametrize("size", [2, 150])
@@ -153,3 +169,60 @@ def test_wide_lognormal_weights(both: Both) -> None:
         return [np.log(nest.GetConnections().weight)]
 
     assert_same_law(*both(script))
+
+
+def test_a_recorder_misses_no_spike_of_any_model_that_fires_as_fast_as_it_can(nest: Any) -> None:
+    """The run stops only once in a refractory period. It is compared with one that stops in each step."""
+
+    def events(model: str, steps_a_call: int) -> Any:
+        nest.ResetKernel()
+        nest.set(min_delay=0.1, max_delay=1.0)
+        source = nest.Create(model)
+        source.set({name: it for name, it in {"t_ref": 0.7, "t_clamp": 0.1}.items() if name in source.get()})
+        nest.Connect(
+            nest.Create("dc_generator", params={"amplitude": 50_000.0}), source, syn_spec={"delay": 0.1}
+        )
+        weights = recorded_weights(nest, source)
+        for _ in range(120 // steps_a_call):
+            nest.Simulate(steps_a_call / 10)
+            weights()
+        return weights()
+
+    models = [it for it in nest.node_models if "t_ref" in nest.GetDefaults(it)]
+    counts = []
+    for model in models:
+        assert_same(found := events(model, 120), events(model, 1), model)
+        counts.append(len(found["times"]))
+    assert np.median(counts) > 8
+
+
+@pytest.mark.parametrize("change", [{"V_m": 0.0}, {"t_ref": 0.1}, {"t_ref": 6.0}])
+def test_a_recorder_follows_a_change_within_a_refractory_period(both: Both, change: Any) -> None:
+    def script(nest: Any) -> Any:
+        source = nest.Create("iaf_psc_alpha", params={"I_e": 50_000.0, "t_ref": 3.0})
+        weights = recorded_weights(nest, source)
+        nest.Simulate(13.0)
+        source.set(change)
+        nest.Simulate(15.0)
+        return weights()
+
+    assert_same(*both(script))
+
+
+def test_long_calls_leave_learnt_weights_with_the_ranks(both: Both, monkeypatch: pytest.MonkeyPatch) -> None:
+    """No call begins an epoch, which would load them, and the spikes of each can still be counted."""
+    monkeypatch.setattr("ranvier.nest._ranks._MOST_WITHOUT_COMMIT", 1000)
+    # This would simulate the network a second time.
+    monkeypatch.setattr("ranvier.nest._ranks.Ranks._play", None)
+    monkeypatch.setattr("ranvier.simulation.Simulation.run", None)
+
+    def script(nest: Any) -> Any:
+        cells = nest.Create("iaf_psc_exp", 20, {"I_e": np.linspace(400, 900, 20)})
+        nest.Connect(cells, cells, syn_spec="stdp_synapse")
+        spikes = recorded(nest, cells)
+        for length in (249.0, 250.0, 1.0, 250.0):
+            nest.Simulate(length)
+        assert nest.local_spike_counter == np.count_nonzero(spikes()["times"] > 500)
+        return spikes(), synapses(nest.GetConnections(cells, cells))
+
+    assert_same(*both(script))

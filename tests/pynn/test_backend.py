@@ -413,6 +413,22 @@ def test_what_cannot_be_simulated_is_refused() -> None:
         sim.run(1)
 
 
+def test_a_receptor_may_be_named_like_a_parameter() -> None:
+    source, voltages = sim.Population(1, sim.SpikeSourceArray(spike_times=[1.0])), []
+    for name in ("a", "fast"):
+        receptors = {name: sim.CondAlphaPostSynapticResponse(tau_syn=3.0)}
+        cells = sim.Population(1, sim.PointNeuron(sim.AdExp(a=40.0), **receptors))
+        synapse = sim.StaticSynapse(weight=0.01)
+        sim.Projection(source, cells, sim.AllToAllConnector(), synapse, receptor_type=name)
+        assert cells.get(["a", f"{name}.tau_syn"]) == [40.0, 3.0]
+        cells.record("v")
+        voltages.append(cells)
+    sim.run(20)
+    ours, control = (it.get_data().segments[0].analogsignals[0].magnitude for it in voltages)
+    assert np.ptp(ours) > 1
+    np.testing.assert_allclose(ours, control, rtol=1e-12)
+
+
 @pytest.mark.parametrize("name", sorted(set(sim.list_standard_models()) - {"PointNeuron"}))
 def test_each_cell_type_runs_and_records_all_that_it_offers(name: str) -> None:
     cells = sim.Population(2, getattr(sim, name)())
@@ -550,7 +566,7 @@ def test_a_threshold_may_be_out_of_reach(cell_type: str, v_thresh: float) -> Non
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-def test_normal_weights_may_learn_if_hardly_any_would_pass_w_max(sign: int) -> None:
+def test_normal_weights_may_learn_whether_or_not_some_pass_w_max(sign: int) -> None:
     def script(w_max: float) -> Any:
         sim.setup(threads=1)
         cells = sim.Population(30, sim.IF_curr_exp())
@@ -566,8 +582,9 @@ def test_normal_weights_may_learn_if_hardly_any_would_pass_w_max(sign: int) -> N
 
     weights = script(0.02)
     assert (weights.mean(), weights.std()) == pytest.approx((0.01, 0.002), abs=3e-4)
-    with pytest.raises(ranvier.ModelError, match="between 0 and Wmax"):
-        script(0.012)
+    weights = script(0.012)
+    assert (weights.mean(), weights.std()) == pytest.approx((0.01, 0.002), abs=3e-4)
+    assert weights.max() > 0.014
 
 
 @pytest.mark.parametrize(("dt", "first"), [(1.0, 2.5), (1.0, 3.0), (0.1, 0.35), (0.025, 1.0125)])

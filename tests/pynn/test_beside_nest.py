@@ -142,7 +142,8 @@ def test_changes_between_runs(nest: ModuleType) -> None:
         "GutigWeightDependence",
     ],
 )
-def test_learning(nest: ModuleType, dependence: str) -> None:
+@pytest.mark.parametrize("heaviest", [0.4, 0.9])
+def test_learning(nest: ModuleType, dependence: str, heaviest: float) -> None:
     def script(sim: Any) -> dict[str, Any]:
         trains = [np.arange(3.0 + nth, 280, 11 + 2 * nth) for nth in range(4)]
         sources = sim.Population(4, sim.SpikeSourceArray(spike_times=trains))
@@ -155,7 +156,7 @@ def test_learning(nest: ModuleType, dependence: str) -> None:
             dendritic_delay_fraction=1,
         )
         projection = sim.Projection(sources, cells, sim.AllToAllConnector(), synapse)
-        projection.set(weight=np.linspace(0.1, 0.4, 12).reshape(4, 3))
+        projection.set(weight=np.linspace(0.1, heaviest, 12).reshape(4, 3))
         cells.record(["spikes", "v"])
         sim.run(120)
         sim.run(180)

@@ -41,6 +41,23 @@ def test_it_keeps_its_weight(delay: Any, tmp_path: Path) -> None:
         assert np.diff(voltages(meters), axis=0) == pytest.approx(expected[1:], abs=1e-3)
 
 
+def test_so_does_each_synapse_between_assemblies_with_a_weight_of_its_own() -> None:
+    sim.setup(threads=1)
+    _, meters = driven(0.0)
+    times, random = np.arange(1, 60) / 10, np.random.default_rng(3)
+    first, second = (sim.Population(it, sim.SpikeSourceArray(spike_times=times)) for it in (4, 3))
+    ends = zip(*random.integers(0, [5, 3], (40, 2)).T.tolist(), strict=True)
+    listed = [(*it, random.uniform(1, 2), random.integers(1, 25) / 10) for it in ends]
+    projection = sim.Projection(second + first[::2], meters, sim.FromListConnector(listed))
+    expected = np.zeros((101, 3))
+    for start, stop in (0, 20), (20, 27), (27, 100):
+        for _, target, weight, ms in projection.get(["weight", "delay"], "list"):
+            expected[round(10 * ms) :, target][start + 1 : min(stop, 59) + 1] += weight
+        sim.run_until(stop / 10)
+        projection.set(weight=random.uniform(1, 9, (5, 3)))
+    assert np.diff(voltages(meters), axis=0) == pytest.approx(expected[1:], abs=1e-3)
+
+
 @pytest.mark.parametrize("cell", ["IF_curr_exp", "IF_cond_exp"])
 def test_so_does_background_input(cell: str) -> None:
     def script(silenced: str) -> Any:
@@ -127,7 +144,7 @@ def test_what_a_run_cannot_take_is_set_back_or_waits_for_a_reset(name: str, old:
 
 
 def test_too_many_weights_with_different_delays_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("ranvier.pynn.transit._MOST_WEIGHTS_SENT", 100)
+    monkeypatch.setattr("ranvier.pynn.transit.MOST_LISTED", 80)
     sim.setup(threads=1)
     cells = sim.Population(9, sim.IF_curr_exp())
     projection = sim.Projection(

@@ -154,6 +154,14 @@ class Lab:
     def record(self) -> list[Entry]:
         return load(self.folder / "record")
 
+    def measured_delays_us(self) -> dict[str, list[int]]:
+        """Those of each host in the first plan: what half of its messages exceed, a quarter, and so on."""
+        lines = self.call(None, "sh", "-c", 'cat "$0"/log/*.json', self.store).splitlines()
+        epochs = (json.loads(line)["body"]["record"].get("epoch", {}) for line in lines)
+        first = next(epoch for epoch in epochs if epoch.get("members"))
+        pairs = zip(first["members"], first["plan"]["plan"]["machines"], strict=True)
+        return {member["details"]["process"]["host"]: machine["delays"] for member, machine in pairs}
+
     def await_status(self, is_wanted: Callable[[Entry], object]) -> Entry:
         """The first such answer to a `status` that is asked from now on."""
         began_s, statuses = time.time(), []

@@ -7,14 +7,17 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import closing
+from itertools import permutations
 from pathlib import Path
 
 import pytest
 
-from lab import MODEL, NAT_ADDRESS, Lab, leader, members
+from lab import NAT_ADDRESS, Lab, leader, members
 from tools.faults.record import of_kind
 from tools.simulators.commands import RANVIER
 
+# The place in a machine's delays of the one that is exceeded so rarely.
+ONE_IN_32 = 4
 GARBAGE = """
 import os, socket, sys
 for port in sys.argv[2:]:
@@ -43,12 +46,24 @@ def test_a_run_measures_its_delays_and_a_plan_can_use_them(lab: Lab) -> None:
     lab.lose_datagrams("a", percent=15)
     lab.launch("abc", "--machines", 3, timeout_s=8)
     lab.await_commit(by="abc")
-    plan = [RANVIER, "plan", *MODEL, "--machines", 3, "--placement", "area", "--json"]
-    quiet, measured = (
-        json.loads(lab.call(None, *plan, *delays)) for delays in ([], ["--delays-from", lab.store])
+    delays_us = lab.measured_delays_us()
+    assert sorted(delays_us) == ["a", "b", "c"]
+    assert all(delays_us.values())
+    # Each lost ping counts as a delay of 50 ms, and that is 8% of the delays on the links of a. Those are
+    # blended with the others' delays, which leaves 3.5 ms on the quickest network. A busy host only adds.
+    assert delays_us["a"][ONE_IN_32] > 3500
+
+    # This model has no work, whose price would depend on the host. It has an exchange in each biological ms.
+    populations = [{"name": name, "size": 1, "model": "iaf_psc_delta"} for name in "ABC"]
+    link = {"rule": "one_to_one", "weight": 1, "delay": 1}
+    projections = [link | {"source": a, "target": b} for a, b in permutations("ABC", 2)]
+    (idle := lab.folder / "idle.json").write_text(
+        json.dumps({"populations": populations, "projections": projections})
     )
-    # Each lost ping counts as a delay of 50 ms, which dwarfs the work of this model on any core.
-    assert measured["wall_s_per_bio_s"] > 5 * quiet["wall_s_per_bio_s"]
+    plan = [RANVIER, "plan", idle, "--machines", 3, "--placement", "area", "--threads", 1, "--json"]
+    wait_us = 1000 * json.loads(lab.call(None, *plan, "--delays-from", lab.store))["wall_s_per_bio_s"]
+    # tests/operating/test_delays.py has the exact forecasts for given delays.
+    assert 0.99 * delays_us["a"][0] < wait_us < 1.01 * max(it[-1] for it in delays_us.values())
     lab.finish()
 
 

@@ -1,9 +1,10 @@
 """Fit the engine's prices to the times of many networks on this machine.
 
-    python -m tools.benchmarks.prices [--write] [--networks 48] [--first 1] [--jobs N]
+    python -m tools.benchmarks.prices [--write] [--networks 48] [--first 1] [--jobs N] [--only NAME...]
 
 Each core times a piece of one network after another, so use a quiet machine. Every fourth network is held
 out of the fit, and the errors that are printed are theirs.
+With `--only`, the other prices stay, and the networks that count only those tell the machine's speed.
 `--write` puts the result into the engine's source.
 """
 
@@ -22,12 +23,18 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
+from tools.benchmarks import own_rules
+
 ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "crates/engine/src/layout/prices.rs"
 PRICE = re.compile(r"(\w+_ns): ([\d.]+),")
 # In the fit, each old price weighs as much as this many networks.
 INERTIA = 0.2
-RULES_WITH_EQUATIONS = ["stdp_nn_symm_synapse", "stdp_nn_pre_centered_synapse", "stdp_dopamine_synapse"]
+# The kinds of network with rules as equations: those whose synapses hold only a weight, and those with more.
+RULES = {
+    "own rules": list(own_rules.OWN_MODELS),
+    "equations": ["stdp_nn_symm_synapse", "stdp_nn_restr_synapse", "stdp_dopamine_synapse"],
+}
 
 Prices = dict[str, float]
 
@@ -46,24 +53,13 @@ class Time:
 
 
 def model(kind: str, seed: int) -> dict[str, Any]:
-    options = [] if kind in ("stored", "drawn") else ["--learning"]
-    family = [sys.executable, str(ROOT / "examples/family.py"), str(seed), *options]
     # In a larger network a source has fewer synapses in the piece.
-    network: dict[str, Any] = json.loads(
-        subprocess.check_output([*family, f"--neurons={300_000 * (1, 3, 12)[seed % 3]}"])
-    )
-    if kind == "equations":
-        rule = RULES_WITH_EQUATIONS[seed // 3 % len(RULES_WITH_EQUATIONS)]
-        network["populations"].append(
-            {"name": "dopamine", "size": 1, "model": "poisson_source", "params": {"rate": 2}}
-        )
-        for projection in (it for it in network["projections"] if "synapse_model" in it):
-            projection |= {"synapse_model": rule, "params": {"Wmax": 1e4, "lambda": 1e-9}}
-            if "dopamine" in rule:
-                projection |= {
-                    "modulator": "dopamine",
-                    "params": {"Wmax": 1e4, "A_plus": 1e-9, "A_minus": 1e-9},
-                }
+    neurons = 300_000 * (1, 3, 12)[seed % 3]
+    if kind in RULES:
+        return own_rules.model(RULES[kind][seed // 3 % len(RULES[kind])], seed, neurons)
+    options = ["--learning"] if kind == "plastic" else []
+    family = [sys.executable, str(ROOT / "examples/family.py"), str(seed), f"--neurons={neurons}", *options]
+    network: dict[str, Any] = json.loads(subprocess.check_output(family))
     return network
 
 
@@ -76,15 +72,15 @@ def measure(kind: str, seed: int) -> list[Time]:
             file.name,
             "stored" if kind == "stored" else "drawn",
         ]
-        step, building = json.loads(subprocess.check_output(list(map(str, command))))
-    times = [Time(kind, seed % 4 == 0, **step)]
-    return times + [Time("building", seed % 4 == 0, **building)] * (kind == "plastic")
+        results = json.loads(subprocess.check_output(list(map(str, command))))
+    kinds = [kind, "building"] if kind == "plastic" else [kind]
+    return [Time(own, seed % 4 == 0, **result) for own, result in zip(kinds, results, strict=False)]
 
 
-def fit(times: list[Time], old: Prices) -> Prices:
+def fit(times: list[Time], old: Prices, names: list[str]) -> Prices:
     """Least squares of the logarithms, one price at a time. A network that is far off counts less."""
     prices = dict(old)
-    for name in [*old] * 300:
+    for name in names * 300:
         slope, curvature = INERTIA * math.log(old[name] / prices[name]), INERTIA
         for time in (it for it in times if it.counts[name]):
             estimate_ns = time.estimate_ns(prices)
@@ -101,26 +97,29 @@ def main() -> None:
     parser.add_argument("--networks", type=int, default=48, help="of each kind; half as many with equations")
     parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--only", nargs="+", default=[], metavar="NAME", help="the prices to fit")
     arguments = parser.parse_args()
     subprocess.run(
-        ["cargo", "build", "--quiet", "--release", "--bins", "--example", "price_counts"],
+        ["cargo", "build", "--quiet", "--release", "--example", "price_counts"],
         cwd=ROOT,
         check=True,
     )
     cases = [
         (kind, arguments.first + nth)
         for nth in range(arguments.networks)
-        for kind in ("equations", "plastic", "stored", "drawn")[nth >= arguments.networks / 2 :]
+        for kind in [*RULES, "plastic", "stored", "drawn"]
+        if kind not in RULES or nth < arguments.networks / 2
     ]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         times = [time for some in pool.map(lambda case: measure(*case), cases) for time in some]
 
     old = {name: float(price) for name, price in PRICE.findall(SOURCE.read_text())}
     # `plan` and the balancer measure a machine's speed, so only the prices' proportions are fitted.
-    slowness = median(it.ns / it.estimate_ns(old) for it in times)
+    known = [it for it in times if not any(it.counts[name] for name in arguments.only)]
+    slowness = median(it.ns / it.estimate_ns(old) for it in known)
     print(f"this machine takes {slowness:.2f} times the estimate")
     times = [replace(it, ns=it.ns / slowness) for it in times]
-    new = fit([it for it in times if not it.is_held_out], old)
+    new = fit([it for it in times if not it.is_held_out], old, arguments.only or [*old])
     print(*(f"{name} {old[name]} -> {new[name]}" for name in old), sep="\n")
     print("estimate over time: least, median and greatest")
     held_out = defaultdict(list)

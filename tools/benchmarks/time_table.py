@@ -133,8 +133,9 @@ def main(paths: list[str]) -> None:
     for (_, start), (name, end) in pairwise(boundaries):
         print_use(f"Until {name}", workers, start, end)
     print("\nThe steps of the last epoch:")
-    steady = next(time for name, time in reversed(boundaries) if name.startswith("steps"))
-    print_steps(workers, steady, percentile(ends["last step"], 0.9))
+    end = percentile(ends["last step"], 0.9)
+    steady = next(time for name, time in reversed(boundaries) if name.startswith("steps") and time < end)
+    print_steps(workers, steady, end)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Remake the pictures in docs/images: the gallery's, and those that the README and the tutorial draw."""
+"""Remake the pictures in docs/images: the gallery's, and those that the tutorial draws."""
 
 import contextlib
 import re
@@ -11,7 +11,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 import ranvier as rv
-from examples import closed_loop, connectome
+from examples import closed_loop, connectome, neural_masses
 
 ROOT = Path(__file__).resolve().parents[2]
 IMAGES = ROOT / "docs/images"
@@ -67,23 +67,18 @@ def sheets() -> None:
 
 
 def scripts() -> None:
-    for example, name in (closed_loop, "closed-loop"), (connectome, "connectome"):
+    for example, name in (
+        (closed_loop, "closed-loop"),
+        (connectome, "connectome"),
+        (neural_masses, "neural-masses"),
+    ):
         example.main()
         plt.savefig(IMAGES / f"{name}.png", dpi=100)
 
 
-def run_code_of(page: Path) -> None:
-    exec("".join(re.findall(r"^```python\n(.*?)^```$", page.read_text(), re.MULTILINE | re.DOTALL)), {})
-
-
-def readme() -> None:
-    run_code_of(ROOT / "README.md")
-    plt.gcf().set_size_inches(10, 3.4)
-    plt.savefig(IMAGES / "readme.png", dpi=120)
-
-
 def tutorial() -> None:
-    run_code_of(ROOT / "docs/tutorial.md")
+    page = (ROOT / "docs/tutorial.md").read_text()
+    exec("".join(re.findall(r"^```python\n(.*?)^```$", page, re.MULTILINE | re.DOTALL)), {})
     for picture in Path().glob("tutorial-*.png"):
         shutil.copy(picture, IMAGES)
 
@@ -91,7 +86,6 @@ def tutorial() -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
         tutorial()
-        readme()
         gallery()
         sheets()
         scripts()

@@ -13,8 +13,14 @@ import pytest
 # For each constant, the values that put a small script on its other side, or on both.
 THRESHOLDS: dict[str, tuple[float, ...]] = {
     "brian2._expressions._LONGEST_TERM": (0, 6),
+    "brian2._receptors._LISTED_EXPONENTS": (1, 4),
+    "brian2._receptors._MOST_EXACT_MAGNITUDES": (0, 100),
+    "brian2._receptors._SHARED_EXPONENTS": (1, 12),
     "brian2._rules._FEWEST_IN_A_RULE": (1,),
-    "brian2._schedule._FEWEST_TRACED": (2, math.inf),
+    "brian2._running._MOST_STEPS_OWED": (1, 7),
+    "brian2._synapse_monitors._FEWEST_TRACED": (2, math.inf),
+    "brian2._synapse_monitors._MOST_OVERSAMPLED": (0, math.inf),
+    "nest._by_row._MOST_SETS": (1, 2),
     "nest._connecting._FEWEST_IN_A_RULE": (1, 6),
     "nest._connecting._FEWEST_AT_AN_END": (1, 3),
     "nest._rules._MOST_PAIRS_TRIED": (0,),
@@ -28,6 +34,7 @@ THRESHOLDS: dict[str, tuple[float, ...]] = {
     "nest._parrots._MOST_EVENTS_DRAWN": (0,),
     "nest._projections._FEWEST_APART": (1, 4),
     "nest._ranks._MOST_WITHOUT_COMMIT": (0, 500),
+    "nest._ranks._STEPS_AT_ONCE": (7, 40),
     "nest._runner._STEPS_FED_AT_ONCE": (7, 40),
     "nest._runner._READ_AT_ONCE": (200,),
     "nest._synapses._LISTED_AT_ONCE": (1, 30),
@@ -43,15 +50,16 @@ THRESHOLDS: dict[str, tuple[float, ...]] = {
 
 # Beyond these a call is refused, so no other code computes a result.
 REFUSALS = {
+    "brian2._bounds._EVENTS_EXPECTED",
+    "brian2._bounds._ROOM_TO_GROW",
     "brian2._expressions._MOST_COUNTED",
-    "brian2._learning._ROOM_TO_GROW",
     "brian2._schedule._MOST_SUBDIVISIONS",
+    "brian2._static._MOST_LAYERS",
     "nest._parameters._MOST_REDRAWS",
     "nest._projections._MOST_KINDS",
     "nest._synapses.MOST_LISTED",
     "pynn.native_projections._MOST_PARAMETER_SETS",
     "pynn.sources._MOST_SWITCHED_RATES",
-    "pynn.transit._MOST_WEIGHTS_SENT",
     "pynn.wiring.MOST_LISTED",
 }
 

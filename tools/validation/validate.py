@@ -34,6 +34,7 @@ from tools.simulators.commands import (
 from tools.validation import figures
 
 PAGE = ROOT / "docs/validation.md"
+DISTANCES = ROOT / "journal/measurements/distances-from-nest.md"
 FIGURES = ROOT / "docs/validation"
 WARMUP_MS = 500
 STATISTICS = {"rate (Hz)": Spikes.rates_hz, "CV of ISI": Spikes.cv_isi, "correlation": Spikes.correlations}
@@ -76,14 +77,14 @@ def table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in [header, rule, *rows])
 
 
-def write_section(name: str, *paragraphs: str) -> None:
+def write_section(name: str, *paragraphs: str, page: Path = PAGE) -> None:
     """Replaces what stands between the page's two marks of this name."""
     text, (opening, closing) = (
         "\n\n".join(paragraphs),
         (f"<!-- {edge} {name} -->" for edge in ("begin", "end")),
     )
-    before, rest = PAGE.read_text().split(opening)
-    PAGE.write_text(f"{before}{opening}\n{text}\n{closing}{rest.split(closing)[1]}")
+    before, rest = page.read_text().split(opening)
+    page.write_text(f"{before}{opening}\n{text}\n{closing}{rest.split(closing)[1]}")
     print(f"\n{name}\n\n{text}")
 
 
@@ -147,9 +148,8 @@ def compare_with_nest(study: Study, args: argparse.Namespace) -> bool:
         f"Mean rates in Hz over {study.duration_ms / 1000:g} s, with the range of {study.seeds} seeds:",
         table(["", "Ranvier", "NEST", "difference", "limit"], rate_rows),
         f"![Distributions in Ranvier and in NEST](validation/{study.name}.png)",
-        "Kolmogorov-Smirnov distance between Ranvier and NEST, and in brackets between NEST's own seeds:",
-        table(["", *STATISTICS], distance_rows),
     )
+    write_section(study.name, table(["", *STATISTICS], distance_rows), page=DISTANCES)
     return passed
 
 
@@ -231,7 +231,7 @@ def main() -> None:
         "--published",
         type=Path,
         metavar="RATES.json",
-        help="the paper's rates; docs/validation.md has the form",
+        help="the paper's rates; tools/README.md has the form",
     )
     args = parser.parse_args()
     if args.macaque and not args.published:

@@ -17,8 +17,10 @@ use serde_json::{Map, Value, json};
 
 use self::others::others_spikes;
 
-/// So many steps fill the delay buffers and the targets' archives.
-const WARM_UP: Step = 2048;
+/// So many steps fill the delay buffers, and let most sources fire. A synapse has no pairings before its first spike.
+const WARM_UP: Step = 8192;
+/// A piece that fires so many times as often as the theory says has run away, since no inhibitory neuron hears it. It gives no result.
+const RUNAWAY: f64 = 3.0;
 const STRIDE: Step = 32;
 const TIMED: Duration = Duration::from_millis(400);
 
@@ -60,6 +62,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         engine.advance(step + STRIDE, &mut fired)?;
         stepping += if step >= WARM_UP { cpu_time() - began } else { Duration::ZERO };
         engine.take_samples();
+        let expected = rates_hz[population] * neurons * network.time_ms(engine.step().max(WARM_UP)) / 1e3;
+        if fired.len() as f64 > RUNAWAY * expected {
+            println!("[]");
+            return Ok(());
+        }
     }
 
     // Its own neurons may not have fired as the theory says.

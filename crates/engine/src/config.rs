@@ -54,6 +54,8 @@ pub struct Config {
     /// received that many steps later than others of their populations, and count as that much younger in
     /// [`Engine::received_through`](crate::Engine::received_through).
     pub far_sources: Vec<(Range<NeuronId>, Step)>,
+    /// Whether the caller keeps idle cores running. Waking a thread is then cheap, so threads without work sleep at once.
+    pub cores_stay_awake: bool,
 }
 
 impl Default for Config {
@@ -67,6 +69,7 @@ impl Default for Config {
             steps_left: Step::MAX,
             instructions: Instructions::Best,
             far_sources: Vec::new(),
+            cores_stay_awake: false,
         }
     }
 }

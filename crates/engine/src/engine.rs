@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_model::{
-    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
+    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, SourceValues, Spike, Step,
 };
 
 use crate::{BuildError, Config, CpuEngine, NeuronFault, StateError};
@@ -76,6 +76,20 @@ pub trait Engine: Send {
 
     /// Those of its neurons' spikes that may still be on their way, in no order. They are part of the neurons' state.
     fn payloads_in_flight(&self) -> Vec<Payload>;
+
+    /// For each of [`Network::source_variables`], the ascending neurons of other engines whose values its synapses read.
+    /// Only a [`restart`](Self::restart) changes them.
+    fn value_sources(&self) -> Vec<Vec<NeuronId>>;
+
+    /// Appends the values of some ascending `neurons` of its own that are stamped `step`. It has those of all steps of the last
+    /// [`advance`](Self::advance), if that took at most [`VALUE_STEPS_AHEAD`](ranvier_model::VALUE_STEPS_AHEAD), and of the step
+    /// before them. Until its first advance it has those that are in flight.
+    fn read_values(&self, variable: usize, step: Step, neurons: &[NeuronId], values: &mut Vec<f64>);
+
+    /// Takes note of values of its [`value_sources`](Self::value_sources): each once, in any order, and less than
+    /// [`VALUE_STEPS_AHEAD`](ranvier_model::VALUE_STEPS_AHEAD) after the last step taken. It must have all that a step reads
+    /// before it is advanced or allowed that far.
+    fn receive_values(&mut self, values: &SourceValues);
 
     /// Tells it that it has all that others have fired of a population, through a step. It can do without
     /// this, but then learns of it only from the steps that it is asked to take, and can prepare less.

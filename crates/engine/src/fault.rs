@@ -93,6 +93,11 @@ pub enum FaultKind {
     )]
     InvalidTargetValue { projection: usize, name: String },
     #[error(
+        "its gap junctions add up to {conductance_ns:.4} nS, which is too strong for its {capacitance_pf:.4} pF at this step; \
+         a dt of {longest_dt_ms} ms would do, or give weaker or fewer junctions"
+    )]
+    StrongJunctions { conductance_ns: f64, capacitance_pf: f64, longest_dt_ms: f64 },
+    #[error(
         "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
     )]
     MiscountedWeights { projection: usize, counts: MiscountedWeights },

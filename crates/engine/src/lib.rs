@@ -7,12 +7,14 @@
 //! cpu         the `Engine` for CPUs: blocks of neurons, and the threads that advance them
 //! layout      how to cut the neurons into blocks, and which synapses to store
 //! ordered     input that a spike changes, such as synapses that learn, and that is applied once and in order
+//! coupling    the variables that synapses read from their sources in every step
 //! delivery    from spikes to the sums of a step         neurons   from sums to spikes
 //! sums, columns, lock
 //! ```
 
 mod columns;
 mod config;
+mod coupling;
 mod cpu;
 mod delivery;
 mod engine;
@@ -25,13 +27,16 @@ mod ordered;
 mod short_term;
 mod sums;
 mod sync;
+mod thread_pool;
 
 pub use columns::projection_of;
 pub use config::{BuildError, Config, StateError, SynapseMode};
 pub use cpu::{CpuEngine, time_queued};
 pub use engine::{Engine, Tally, build};
 pub use fault::{FaultKind, NeuronFault};
-pub use layout::{CostModel, Footprint, LinearCost, PRICES, PopulationCost, Prices, footprint};
+pub use layout::{
+    CostModel, Footprint, Footprints, LinearCost, PRICES, PopulationCost, Prices, SharedInputs, footprint,
+};
 pub use limits::check;
 pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{

@@ -110,12 +110,15 @@ fn check_tails(Projection { number, weight, rule, .. }: &Projection) -> Result<(
 }
 
 /// Whether some neuron gets only weights from a list that are too light for the `quantum`. Beside a neuron's heavier
-/// ones, light weights do not matter. This reads the list, but few models have so coarse a quantum.
+/// ones, light weights do not matter. This reads the list if any of its weights is that light.
 fn distorts_list(network: &Network, projection: &Projection, quantum: f64) -> Result<bool, BuildError> {
     let Some(list) = projection.rule.list().filter(|list| list.has_weights && quantum > HARMLESS_QUANTUM)
     else {
         return Ok(false);
     };
+    if list.contents()?.lightest_weight.is_none_or(|lightest| lightest >= FEWEST_QUANTA * quantum) {
+        return Ok(false);
+    }
     let neurons = network.populations[projection.target].neurons.clone();
     let at_once =
         (ROWS_AT_ONCE * neurons.len() as f64 / network.expected_synapses(projection)).max(1.0) as u32;

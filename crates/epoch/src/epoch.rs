@@ -245,14 +245,14 @@ impl Epoch {
     }
 
     /// Has it carry all that the `last` epoch still does, and the `shares` so far of machines with these ids.
-    pub(crate) fn carry(&mut self, last: &Self, committed: Step, shares: &[(u64, &Saved)]) {
+    pub(crate) fn carry(&mut self, last: &Self, committed: Step, shares: &[(u64, Saved)]) {
         self.carried = last.carried.clone().filter(|carried| carried.end > committed);
         let earlier = last.metadata.carried_costs.iter().filter(|_| self.carried.is_some());
         let mut costs = BTreeMap::from_iter(earlier.cloned());
-        for &(id, Saved { share, timing }) in shares {
+        for (id, Saved { share, timing }) in shares {
             self.carried = Some(self.carried.take().unwrap_or_default().with(share));
-            let cost = costs.remove(&id).unwrap_or_default().inheriting(timing.clone());
-            costs.insert(id, cost);
+            let cost = costs.remove(id).unwrap_or_default().inheriting(timing.clone());
+            costs.insert(*id, cost);
         }
         self.metadata.carried_costs = costs.into_iter().collect();
     }

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_crypto::PublicKey;
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
-use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, StretchCounts, Trial};
+use ranvier_store::{Author, RunId, SILENT_MARK, SelfTest, Share, Store, StoreError, StretchCounts};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -114,7 +114,10 @@ pub(crate) struct Heartbeat {
     /// The leader of a large run is [behind](crate::detector::OwnLoad), so its hints may be late.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_behind: bool,
-    /// It has long been so, and asks another machine to take over.
+    /// Set by such a leader while the run is [slowed down](crate::intervals::Intervals::slowed_by) for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowdown: Option<u32>,
+    /// It has long been behind, and asks another machine to take over.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_keep_up: bool,
     /// The machines that want to leave, and that a leader has no window to keep for.
@@ -149,12 +152,12 @@ pub(crate) struct Heartbeat {
     /// The store is full for one of its parts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub finds_no_room: bool,
-    /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
+    /// It fails a self-test on the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_use_store: bool,
-    /// What its trials do until one has passed.
-    #[serde(default, skip_serializing_if = "Trial::is_plain")]
-    pub trial: Trial,
+    /// What its self-tests do until one has passed.
+    #[serde(default, skip_serializing_if = "SelfTest::is_plain")]
+    pub self_test: SelfTest,
     /// Whom or what it waits for.
     pub waiting: Option<String>,
 }
@@ -240,6 +243,7 @@ impl Heartbeat {
             efforts: Efforts::new(),
             schedule: None,
             is_behind: false,
+            slowdown: None,
             cannot_keep_up: false,
             dismissed: Vec::new(),
             is_stalled: false,
@@ -265,7 +269,7 @@ impl Heartbeat {
             has_slow_calls: false,
             finds_no_room: false,
             cannot_use_store: false,
-            trial: Trial::default(),
+            self_test: SelfTest::default(),
             waiting: None,
         }
     }

@@ -85,6 +85,9 @@ pub trait HintSocket {
     /// Gives the hint the next [`number`](Hint::number), signs it and sends it. Never blocks, and may lose it.
     fn send(&self, to: SocketAddr, hint: Hint, key: &HintKey);
 
+    /// Says how many times as long as usual the time between two hints is now, for a socket that repeats overdue ones.
+    fn set_slowdown(&self, _factor: u32) {}
+
     /// Sends any other datagram. Never blocks, and may lose it.
     fn send_once(&self, to: SocketAddr, datagram: &[u8]);
 
@@ -103,6 +106,10 @@ pub trait HintSocket {
 impl<S: HintSocket> HintSocket for Option<S> {
     fn send(&self, to: SocketAddr, hint: Hint, key: &HintKey) {
         self.iter().for_each(|socket| socket.send(to, hint, key));
+    }
+
+    fn set_slowdown(&self, factor: u32) {
+        self.iter().for_each(|socket| socket.set_slowdown(factor));
     }
 
     fn send_once(&self, to: SocketAddr, datagram: &[u8]) {

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// The least time between two reads, or two writes, of the same thing.
 pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(20);
 
+/// An overloaded run stretches its intervals by a power of two, up to this one. By default that gives a hint every 4 s.
+pub(crate) const MOST_SLOWDOWN: u32 = 16;
+
 /// How long a machine may be silent before the run goes on without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
@@ -45,6 +48,8 @@ pub(crate) struct Intervals {
     pub hint: Duration,
     /// The silences after which a machine counts as lost.
     pub timeouts: Timeouts,
+    /// By this factor the hints and the direct timeout have been [stretched](Self::slowed_by).
+    pub slowdown: u32,
 }
 
 impl Intervals {
@@ -54,7 +59,13 @@ impl Intervals {
         let hint = timeouts.hint_interval();
         let timeouts =
             Timeouts { direct: timeouts.direct.max(6 * hint), store: timeouts.store.max(6 * heartbeat) };
-        Self { poll, heartbeat, hint, timeouts }
+        Self { poll, heartbeat, hint, timeouts, slowdown: 1 }
+    }
+
+    /// The same for a run whose leader cannot keep up with the usual hints.
+    pub fn slowed_by(self, slowdown: u32) -> Self {
+        let timeouts = Timeouts { direct: slowdown * self.timeouts.direct, ..self.timeouts };
+        Self { hint: slowdown * self.hint, timeouts, slowdown, ..self }
     }
 
     /// The most between two heartbeats of a machine whose hints show that it lives. In a large run that leaves half

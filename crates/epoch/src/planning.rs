@@ -70,13 +70,15 @@ impl<'a> Planning<'a> {
     }
 
     pub fn ask(&mut self, question: Question, ranks: &impl LocalRanks) {
-        let (network, &Settings { plan: options, carrier, until, .. }) = (self.network, self.settings);
+        let (network, &Settings { plan: options, carrier, until, replan, .. }) =
+            (self.network, self.settings);
         let start = || {
             let ((questions, mut asked), (answered, answers)) = (unbounded(), unbounded());
             let (network, survey) = (network.clone(), ranks.survey());
             let memory = self.settings.handover_memory.clone();
             let work = ranks.aside(Box::pin(async move {
-                let new_balancer = || Balancer::new(&network, options, carrier).until(until);
+                let new_balancer =
+                    || Balancer::new(&network, options, carrier).until(until).replanning(replan);
                 let mut balancer = new_balancer();
                 while let Some(question) = asked.next().await {
                     let (survey, memory) = (&*survey, memory.as_deref());

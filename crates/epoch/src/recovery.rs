@@ -7,10 +7,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Rank, Transfer, neurons_among};
+use ranvier_plan::{Carrier, Rank, Transfer, neurons_among};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Member};
+use crate::{Epoch, Member, Settings};
+
+/// Whether a run can have such epochs. If not, ranks keep no spikes, and each failure takes all of them back to the last commit.
+///
+/// Under MPI a lost rank ends the job. A coupled neuron does not follow from its last saved state and the spikes since. It would
+/// also take its sources' values of every step, which are too many to keep: see `journal/values-between-ranks.md`.
+pub(crate) fn keeps_work_after_a_loss(settings: &Settings, network: &Network) -> bool {
+    settings.carrier != Carrier::Mpi && !network.is_coupled()
+}
 
 /// What the record of such an epoch adds.
 #[derive(Clone, Debug, Serialize, Deserialize)]

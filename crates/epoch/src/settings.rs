@@ -29,6 +29,9 @@ pub struct Settings {
     pub window: WindowLength,
     /// About how large one neuron's state is, for each population. That bounds the length of a window. Without it nothing does.
     pub state_bytes_each: Option<Vec<f64>>,
+    /// When the batch system will kill this machine, if it has said so. A window by the clock ends in time to be saved by
+    /// then. The leader's value holds.
+    pub killed_at: Option<tokio::time::Instant>,
     /// The steps whose state stays in the store. The leader's value holds.
     pub keep: KeepSchedule,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
@@ -61,7 +64,7 @@ pub struct Settings {
     pub carrier: ranvier_plan::Carrier,
     /// The delays between the machines are measured first if at least so many steps are to be taken.
     pub least_steps_to_measure: Step,
-    /// Whether to make a new plan when the measured costs call for one.
+    /// Whether a plan may change although no machine comes or goes: for the measured costs, or after a recovery.
     pub replan: bool,
     /// Stop when a population fires faster than this over a window.
     pub max_rate_hz: Option<f64>,
@@ -87,6 +90,7 @@ impl Settings {
             is_store_tested: false,
             window,
             state_bytes_each: None,
+            killed_at: None,
             keep: KeepSchedule::default(),
             part_bytes: PART_BYTES,
             parts_in_flight: PARTS_IN_FLIGHT,

@@ -4,7 +4,7 @@
 //! the store tells those three apart, so readers do not try to: they say how much there is.
 
 use ranvier_model::Step;
-use ranvier_store::{EpochRecord, History, LogSummary, Store, StoreError};
+use ranvier_store::{EpochRecord, LogSummary, Record, Store, StoreError};
 
 use crate::{Epoch, OPEN_END};
 
@@ -37,13 +37,17 @@ pub async fn earlier_end(store: &Store, log: &LogSummary) -> Result<Option<Step>
     let furthest = match Epoch::of(latest)?.metadata.furthest_until {
         Some(end) => end,
         None => {
-            let mut history = History::new(log.header().clone());
-            match store.read_through(&mut history, log.records()).await {
+            let mut furthest = 0;
+            let note = |record: &Record| match record {
+                Record::Epoch(epoch) if end_of(epoch) != OPEN_END => furthest = furthest.max(end_of(epoch)),
+                _ => {}
+            };
+            match store.visit_records(log, note).await {
                 // That is for `verify` to report. A user may need `status` to get away from such a run.
                 Err(StoreError::DamagedLog { .. }) => {}
                 outcome => outcome?,
             }
-            history.epochs().iter().map(end_of).filter(|&end| end != OPEN_END).max().unwrap_or(0)
+            furthest
         }
     };
     Ok(Some(furthest).filter(|&end| end > log.committed().max(asked_end(log).unwrap_or(0))))

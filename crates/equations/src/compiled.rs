@@ -7,7 +7,7 @@ use crate::definition::{Definition, Usage};
 use crate::error::Result;
 use crate::graph::{Graph, Substitution};
 use crate::machine::{Program, Routine, Slot};
-use crate::step::{self, StepRoutine};
+use crate::step::{self, StepDecay, StepRoutine, SymbolicStep};
 use crate::system::{self, System};
 
 /// A neuron model for one population: with its step, and with the parameters that all its neurons share built in.
@@ -21,6 +21,8 @@ pub struct Compiled {
     pub state_len: usize,
     /// Whether any variable has a derivative.
     pub has_differential_equations: bool,
+    /// For each variable, its decay if that is all that changes it in a step without a spike.
+    pub decays: Vec<Option<StepDecay>>,
     /// How many [`Slot::Derived`] there are.
     pub derived_len: usize,
     /// The names of the receptors.
@@ -81,7 +83,7 @@ impl Definition {
     pub fn compile(&self, usage: Usage) -> Result<Compiled> {
         let graph = &mut Graph::default();
         let system = System::new(graph, self, usage)?;
-        let (step, hidden) = step::programs(graph, &system, self, usage)?;
+        let SymbolicStep { programs: step, hidden, decays } = step::programs(graph, &system, self, usage)?;
 
         // These depend on something that is gone when the step is over.
         let is_fleeting =
@@ -111,6 +113,7 @@ impl Definition {
             hidden,
             state_len: initial.len(),
             has_differential_equations: system.variables.iter().any(|variable| variable.derivative.is_some()),
+            decays,
             derived_len: derived.len(),
             receptors: system.receptors.iter().map(|receptor| receptor.name.clone()).collect(),
             receptor_texts: system.receptors.iter().map(|receptor| receptor.text).collect(),

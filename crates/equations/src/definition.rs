@@ -65,6 +65,8 @@ pub struct Declaration {
     pub is_parameter: bool,
     /// Whether it is `(shared)`, and so has to be the same for all neurons.
     pub is_shared: bool,
+    /// Whether it has a differential equation.
+    pub has_derivative: bool,
 }
 
 impl Definition {
@@ -82,6 +84,7 @@ impl Definition {
                 && it.name.index.is_none()
                 && initial.iter().all(|statement| statement.target.name != it.name.name),
             is_shared: it.flags.shared,
+            has_derivative: matches!(it.kind, EquationKind::Differential(_)),
         });
         Ok(declarations.collect())
     }

@@ -54,10 +54,10 @@ pub mod math {
         crate::machine::math::log::<false, V>(x)
     }
 }
-pub use step::{MOST_SUBSTEPS, StepOutcome, StepRoutine};
+pub use step::{MOST_SUBSTEPS, StepDecay, StepOutcome, StepRoutine};
 pub use synapse::{
-    CompiledSynapse, DriftingWeight, EventRoutines, OF_TARGET, SharedForm, SharedVariables,
-    SynapseDefinition, TargetVariable,
+    CompiledSynapse, DriftingWeight, EventRoutines, OF_SOURCE, OF_TARGET, ReadOfSource, SharedForm,
+    SharedVariables, SummedVariable, Sweep, SynapseDefinition, SynapsePass, SynapsePasses, TargetVariable,
 };
 pub use syntax::NumberKind;
 pub use system::nearest_steps;

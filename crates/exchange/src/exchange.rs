@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
+use ranvier_model::{Network, NeuronId, Payload, SourceValues, Spike, Step};
 use ranvier_plan::{ChannelId, Inbound, Rank, Routes};
 
 use crate::Chunk;
@@ -15,6 +15,7 @@ use crate::outlet::{Frames, Outlet, multiple_after};
 use crate::pace::{Pace, PaceReport};
 use crate::slowest::Slowest;
 use crate::source::BatchSource;
+use crate::values::ValueChannels;
 use crate::wire::{FrameReader, Violation};
 
 /// A frame was refused, and nothing in it was used.
@@ -35,6 +36,9 @@ pub struct ProtocolError {
 /// 3. advance it to the [`horizon`](Self::horizon), the [`next_send`](Self::next_send), or the limit or the next
 ///    report of its [`pace`](Self::pace), whichever is first;
 /// 4. publish what it fired.
+///
+/// If it [carries values](Self::carries_values), also [`subscribe`](Self::subscribe) at the beginning, and
+/// [`publish_values`](Self::publish_values) and [`take_values`](Self::take_values) before each advance.
 pub struct Exchange {
     populations: Vec<Range<NeuronId>>,
     /// For each of them, how many payloads a spike has.
@@ -52,7 +56,7 @@ pub struct Exchange {
     taken: Vec<((usize, Step), usize)>,
     /// Each lookahead, with the place in `slowest` of the inlets that have it.
     lookaheads: Vec<(Step, usize)>,
-    /// The distinct periods of the outlets that send the rank's own spikes.
+    /// The distinct periods of the outlets that send the rank's own spikes or values.
     periods: Vec<Step>,
     /// One for each inlet, and last the rank's own.
     sources: Vec<BatchSource>,
@@ -69,12 +73,13 @@ pub struct Exchange {
     received_payloads: Vec<Payload>,
     pace: Pace,
     copies: Copies,
+    values: ValueChannels,
 }
 
 impl Exchange {
     /// For a rank that stands at step `start`, as all its peers do.
     pub fn new(network: &Network, routes: Routes, start: Step) -> Self {
-        let Routes { inbound, mut outbound } = routes;
+        let Routes { inbound, mut outbound, inbound_values, outbound_values } = routes;
         outbound.sort_by_key(|route| (route.to, route.channel));
         let own = inbound.len();
         let outlets: Vec<Outlet> = outbound.into_iter().map(|route| Outlet::new(route, own, start)).collect();
@@ -83,7 +88,8 @@ impl Exchange {
             outlet.sources.iter().for_each(|&source| sources[source].outlets.push(index));
         }
         let own_routes = outlets.iter().map(|outlet| &outlet.route).filter(|route| route.own);
-        let periods: BTreeSet<Step> = own_routes.map(|route| route.period).collect();
+        let values = ValueChannels::new(network, inbound_values, outbound_values, start);
+        let periods: BTreeSet<Step> = own_routes.map(|route| route.period).chain(values.periods()).collect();
 
         let channels: BTreeMap<_, usize> =
             inbound.iter().map(|route| (route.from, route.channel)).zip(0..).collect();
@@ -132,6 +138,7 @@ impl Exchange {
             received_payloads: Vec::new(),
             pace: Pace::new(&[], start, usize::MAX),
             copies: Copies::default(),
+            values,
         }
     }
 
@@ -186,6 +193,40 @@ impl Exchange {
         self.pace.reach(through);
     }
 
+    /// Whether it has channels for the values that synapses read from their sources.
+    pub fn carries_values(&self) -> bool {
+        !self.values.is_empty()
+    }
+
+    /// Asks the owners of the engine's [value sources](ranvier_model::SourceValues) for them: for each source variable, the
+    /// ascending neurons of other ranks.
+    pub fn subscribe(&mut self, sources: &[Vec<NeuronId>]) {
+        self.values.subscribe(sources, &mut self.frames.closed);
+    }
+
+    /// How many ranks have yet to say which values they want. Once one has, [publish](Self::publish_values) them.
+    pub fn missing_subscriptions(&self) -> usize {
+        self.values.missing_subscriptions()
+    }
+
+    /// Declares the rank's values final `through` a step. `read` is asked to append those of a variable, a step and some neurons
+    /// that a subscriber has not had yet. Says whether there were any.
+    pub fn publish_values(
+        &mut self,
+        through: Step,
+        read: impl FnMut(usize, Step, &[NeuronId], &mut Vec<f64>),
+    ) -> bool {
+        let bytes = self.values.publish(through, read, &mut self.frames.closed);
+        self.count_sent(bytes);
+        bytes > 0
+    }
+
+    /// Hands over the values that have arrived for an engine that has taken `step`, each once. It keeps any that are stamped
+    /// [`VALUE_STEPS_AHEAD`](ranvier_model::VALUE_STEPS_AHEAD) steps later or more, so the engine may not go further than that.
+    pub fn take_values(&mut self, step: Step, receive: impl FnMut(&SourceValues)) {
+        self.values.take(step, receive);
+    }
+
     /// Sends and forwards all spikes through `step` without waiting for the channels' periods. If every rank does this once
     /// it has published that step, all come to [lack](Self::lacking) none of them. Says whether `step` is new.
     pub fn flush(&mut self, step: Step) -> bool {
@@ -213,7 +254,9 @@ impl Exchange {
         if let Some(report) = PaceReport::read(frame).map_err(refused)? {
             return self.pace.hear(from, report).map_err(refused);
         }
-        if self.copies.handle(from, frame).map_err(refused)? {
+        if self.copies.handle(from, frame).map_err(refused)?
+            || self.values.handle(from, frame).map_err(refused)?
+        {
             return Ok(());
         }
         self.parse(from, frame).map_err(refused)?;
@@ -292,7 +335,7 @@ impl Exchange {
         sender.map(|(_, peer)| peer).or_else(|| self.pace.waiting_for()).or_else(|| self.lacking())
     }
 
-    /// All peers whose spikes this rank needs before its next step, some of them more than once. If there are none, it is the one
+    /// All peers whose spikes or values this rank needs before its next step, some of them more than once. If there are none, it is the one
     /// that it is [waiting for](Self::waiting_for).
     pub fn awaited(&self) -> impl Iterator<Item = Rank> {
         let published = self.published();
@@ -300,7 +343,9 @@ impl Exchange {
             let horizon = |lookahead| source.through.map_or(self.start, |it| it.saturating_add(lookahead));
             inlet.route.lookahead.is_some_and(|lookahead| horizon(lookahead) <= published)
         });
-        late.map(|(inlet, _)| inlet.route.from).chain(self.waiting_for())
+        let late_values = self.values.horizons().filter(move |&(horizon, _)| horizon <= published);
+        let late = late.map(|(inlet, _)| inlet.route.from).chain(late_values.map(|(_, peer)| peer));
+        late.chain(self.waiting_for())
     }
 
     /// Whether it sends to this rank or receives from it.
@@ -309,6 +354,7 @@ impl Exchange {
             || self.outlets.iter().any(|it| it.route.to == rank)
             || self.pace.has_neighbour(rank)
             || self.copies.has_peer(rank)
+            || self.values.has_peer(rank)
     }
 
     /// How many frames [`poll_transmit`](Self::poll_transmit) has given.
@@ -334,7 +380,7 @@ impl Exchange {
             let horizon = slowest.through.map_or(self.start, |through| through.saturating_add(lookahead));
             (horizon, self.inlets[slowest.source()].route.from)
         });
-        horizons.min()
+        horizons.chain(self.values.horizons()).min()
     }
 
     /// Fills `pieces` and `parsed`, and changes nothing else.

@@ -1,4 +1,4 @@
-//! Moves spikes between ranks, and says how far a rank may compute: on what has arrived, and ahead of the slowest.
+//! Moves spikes and the values of coupled neurons between ranks, and says how far a rank may compute: on what has arrived, and ahead of the slowest.
 //!
 //! [`Exchange`] is the protocol, without I/O or clocks. A [`Transport`] carries its frames without looking
 //! inside. `WIRE.md` describes the bytes.
@@ -18,6 +18,7 @@ mod source;
 mod spinner;
 pub mod tcp;
 mod transport;
+mod values;
 mod wire;
 
 pub use exchange::{Exchange, ProtocolError};

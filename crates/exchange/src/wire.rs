@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{NeuronId, Payload, Spike, SpikeFactor, Step};
+use ranvier_model::{NeuronId, Payload, Spike, Step};
 use ranvier_plan::ChannelId;
 
 use crate::PaceReport;
@@ -45,6 +45,9 @@ pub enum Violation {
     /// A neuron lies past the end of its population.
     #[error("it names a neuron past the end of population {0}")]
     UnknownNeuron(u32),
+    /// A subscription asks for values that the routes do not let this rank send there.
+    #[error("it asks for values that this rank does not have")]
+    ForeignValues,
     /// A report of the pace comes from no neighbour, takes back a step, or has a lead that no rank can have.
     #[error("it holds a report of the pace that cannot be true")]
     FalseReport,
@@ -202,7 +205,7 @@ impl FrameReader<'_> {
                 let bytes;
                 (bytes, self.0) = self.0.split_first_chunk().ok_or(Violation::Malformed)?;
                 let factor = f64::from_le_bytes(*bytes);
-                if !(-SpikeFactor::GREATEST..=SpikeFactor::GREATEST).contains(&factor) {
+                if !factor.is_finite() {
                     return Err(Violation::Malformed);
                 }
                 out.push(Payload { spike, slot, factor });

@@ -30,9 +30,13 @@ impl<T: Copy + Send + Sync> ArrayWriter<T> {
     /// Appends something for each item of the `chunks`. `place` says what, and to which array.
     pub fn extend<I: Sync>(&mut self, chunks: &[Vec<I>], place: impl Fn(&I) -> (usize, T) + Send + Sync) {
         let by_array = self.workers.partition(chunks, self.arrays.len(), place);
-        self.waiting += by_array.iter().flatten().map(Vec::len).sum::<usize>();
-        let tasks = self.arrays.iter_mut().zip(by_array).filter(|(_, pieces)| !pieces.is_empty());
-        self.workers.map(tasks, |(array, pieces)| pieces.iter().for_each(|it| array.waiting.extend(it)));
+        self.waiting += chunks.iter().map(Vec::len).sum::<usize>();
+        let tasks =
+            self.arrays.iter_mut().enumerate().filter(|&(nth, _)| by_array.pieces_of(nth).next().is_some());
+        self.workers.map(tasks, |(nth, array)| {
+            array.waiting.reserve(by_array.pieces_of(nth).map(<[T]>::len).sum());
+            by_array.pieces_of(nth).for_each(|piece| array.waiting.extend_from_slice(piece));
+        });
     }
 
     /// Once enough is waiting, calls `write(array, offset, items)` for each array that has any.

@@ -22,7 +22,7 @@ use ranvier_statistics::SignalSeries;
 pub use self::atomic_file::AtomicFile;
 pub use self::error::ExportError;
 use self::error::Result;
-pub use self::selection::Selection;
+pub use self::selection::{Selection, Window};
 pub use self::synapses::SynapseWriter;
 pub use self::text::{csv_cell, csv_line, printable};
 

@@ -1,22 +1,28 @@
 //! Whole populations over a span of committed time.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
 use ranvier_statistics::SignalSeries;
 use ranvier_store::{
-    Commit, EpochRecord, History, LogSummary, ModelChange, Pieces, PopulationInfo, Query, Reader,
-    RecordedEvent, Store, StoreError,
+    EpochRecord, LogSummary, ModelChange, Pieces, PopulationInfo, Query, Reader, RecordedEvent, Store,
+    StoreError, WindowOutput,
 };
 use serde_json::{Value, json};
+
+/// A selection keeps about so much of the log in memory, so that its readers need not read those commits again.
+const MOST_KEPT_BYTES: usize = 8 << 20;
 
 /// A fixed part of a run. It reads the same each time, also while the run goes on.
 #[derive(Debug)]
 pub struct Selection {
     store: Store,
     log: LogSummary,
-    /// The commits of the windows that overlap the span.
-    commits: Vec<Commit>,
+    /// Those that overlap the span.
+    windows: Vec<Window>,
+    /// The commits of the last of those, as far as [`MOST_KEPT_BYTES`] allow.
+    last_commits: Vec<WindowOutput>,
     /// The last change of the model before the end of the span.
     change: Option<ModelChange>,
     populations: Vec<usize>,
@@ -24,26 +30,36 @@ pub struct Selection {
     last_step: Step,
 }
 
+/// One of the windows of a selection.
+#[derive(Clone, Debug)]
+pub struct Window {
+    /// It covers the steps after `start`, up to and including `end`.
+    pub steps: Range<Step>,
+    /// How many spikes the selection's recorded populations have fired in it.
+    pub spikes: u64,
+}
+
 impl Selection {
     /// The steps of `query` that `log` has committed, for the populations that the query touches.
     pub async fn new(store: Store, log: LogSummary, query: &Query) -> Result<Self, StoreError> {
         let mut selection = Self::without_commits(store, log, query);
-        selection.commits = selection.store.commits(&selection.log, selection.span()).await?;
-        selection.change = selection.store.model_in_force(&selection.log, selection.span.end).await?;
-        Ok(selection)
-    }
-
-    /// Like [`Self::new`], for a caller that has read the whole log already.
-    pub async fn of_history(
-        store: Store,
-        log: LogSummary,
-        history: &History,
-        query: &Query,
-    ) -> Result<Self, StoreError> {
-        let mut selection = Self::without_commits(store, log, query);
-        let overlaps =
-            |commit: &&Commit| commit.start < selection.span.end && selection.span.start < commit.end();
-        selection.commits = history.commits().iter().filter(overlaps).cloned().collect();
+        let (mut windows, mut last_commits, mut kept_bytes) = (Vec::new(), VecDeque::new(), 0);
+        let mut reader = selection.store.read_commits(&selection.log, selection.span());
+        while let Some(commits) = reader.next_batch().await? {
+            for commit in commits {
+                let spikes = selection.recorded().map(|(index, _)| commit.activity.counts[index]).sum();
+                windows.push(Window { steps: commit.start..commit.end(), spikes });
+                let output = WindowOutput::from(commit);
+                kept_bytes += output.memory_bytes();
+                last_commits.push_back(output);
+                while kept_bytes > MOST_KEPT_BYTES
+                    && let Some(oldest) = last_commits.pop_front()
+                {
+                    kept_bytes -= oldest.memory_bytes();
+                }
+            }
+        }
+        (selection.windows, selection.last_commits) = (windows, last_commits.into());
         selection.change = selection.store.model_in_force(&selection.log, selection.span.end).await?;
         Ok(selection)
     }
@@ -63,7 +79,8 @@ impl Selection {
         Self {
             store,
             log,
-            commits: Vec::new(),
+            windows: Vec::new(),
+            last_commits: Vec::new(),
             change: None,
             populations,
             span: start..end,
@@ -132,17 +149,44 @@ impl Selection {
     }
 
     /// The windows that it overlaps, each with the span that they have in common.
-    pub fn windows(&self) -> impl DoubleEndedIterator<Item = (&Commit, Range<Step>)> {
-        let common = |commit: &Commit| commit.start.max(self.span.start)..commit.end().min(self.span.end);
-        let windows = self.commits.iter().map(move |commit| (commit, common(commit)));
+    pub fn windows(&self) -> impl DoubleEndedIterator<Item = (&Window, Range<Step>)> {
+        let windows = self.windows.iter().map(|window| (window, self.common_with(&window.steps)));
         windows.filter(|(_, common)| !common.is_empty())
+    }
+
+    /// Calls `visit` with the output of each window that overlaps a part of its span, and with the steps that this window and
+    /// the selection have in common.
+    pub async fn visit_windows(
+        &self,
+        span: Range<Step>,
+        mut visit: impl FnMut(&WindowOutput, Range<Step>),
+    ) -> Result<(), StoreError> {
+        let mut visit = |output: &WindowOutput| {
+            let common = self.common_with(&output.steps());
+            if !common.is_empty() && common.start < span.end && span.start < common.end {
+                visit(output, common);
+            }
+        };
+        let kept_from = self.last_commits.first().map_or(span.end, |first| first.start.min(span.end));
+        if span.start < kept_from {
+            let mut reader = self.store.read_commits(&self.log, span.start..kept_from);
+            while let Some(commits) = reader.next_batch().await? {
+                commits.into_iter().for_each(|commit| visit(&commit.into()));
+            }
+        }
+        self.last_commits.iter().for_each(visit);
+        Ok(())
+    }
+
+    fn common_with(&self, steps: &Range<Step>) -> Range<Step> {
+        steps.start.max(self.span.start)..steps.end.min(self.span.end)
     }
 
     /// Its spikes or samples in a part of its span.
     pub fn read<E: RecordedEvent>(&self, span: Range<Step>) -> Reader<E> {
         let neurons = self.populations().map(|(_, population)| population.neurons.clone()).collect();
         let query = Query { steps: span.start + 1..=span.end, neurons: Some(neurons), follow: false };
-        self.store.read(self.log.clone(), &query).with_commits(&self.commits)
+        self.store.read(self.log.clone(), &query).with_windows(&self.last_commits)
     }
 
     /// Its recorded signals, without their values.
@@ -158,12 +202,18 @@ impl Selection {
     pub(crate) async fn spike_counts(&self) -> Result<Vec<u64>, StoreError> {
         let mut counts = vec![0; self.log.header().populations.len()];
         let is_counted = self.recorded().all(|(_, population)| population.is_wholly_recorded());
-        for (commit, common) in self.windows() {
-            if is_counted && common == (commit.start..commit.end()) {
-                self.recorded().for_each(|(index, _)| counts[index] += commit.activity.counts[index]);
-                continue;
+        let mut to_read = Vec::<Range<Step>>::new();
+        let count = |window: &WindowOutput, common: Range<Step>| {
+            if is_counted && common == window.steps() {
+                self.recorded().for_each(|(index, _)| counts[index] += window.counts[index]);
+            } else {
+                let earlier = to_read.pop_if(|earlier| earlier.end == common.start);
+                to_read.push(earlier.map_or(common.start, |earlier| earlier.start)..common.end);
             }
-            let mut reader = self.read::<Spike>(common);
+        };
+        self.visit_windows(self.span(), count).await?;
+        for span in to_read {
+            let mut reader = self.read::<Spike>(span);
             while let Some(batch) = next_pieces(&mut reader).await? {
                 batch.events.iter().flatten().for_each(|spike| counts[self.population_of(spike.neuron)] += 1);
             }

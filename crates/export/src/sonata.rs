@@ -35,22 +35,26 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
         arrays.insert(index, lay_out(&report.create_group(&names[index])?, population, counts[index])?);
     }
 
-    let grid = selection.time_grid();
-    let write = |index: usize, offset, spikes: &[Spike]| {
-        let ([timestamps, node_ids], first) = (&arrays[&index], populations[index].neurons.start);
-        let (times_ms, ids): (Vec<f64>, Vec<u64>) =
-            spikes.iter().map(|spike| (grid.ms(spike.step), u64::from(spike.neuron - first))).unzip();
-        hdf5::write_at(timestamps, offset, &times_ms)?;
-        Ok(hdf5::write_at(node_ids, offset, &ids)?)
-    };
-    let mut reader = selection.read::<Spike>(selection.span());
-    let mut writer = ArrayWriter::new(counts.iter().copied(), reader.workers().clone());
-    let header = selection.log().header();
+    let write_times =
+        |index, offset, times_ms: &[f64]| Ok(hdf5::write_at(&arrays[&index][0], offset, times_ms)?);
+    let write_ids = |index, offset, ids: &[u64]| Ok(hdf5::write_at(&arrays[&index][1], offset, ids)?);
+    let (mut reader, grid) = (selection.read::<Spike>(selection.span()), selection.time_grid());
+    // All is converted on the reader's threads, since only one can write.
+    let mut times = ArrayWriter::new(counts.iter().copied(), reader.workers().clone());
+    let mut ids = ArrayWriter::new(counts.iter().copied(), reader.workers().clone());
+    let firsts = Vec::from_iter(populations.iter().map(|it| it.neurons.start));
+    let population_of = |spike: &Spike| firsts.partition_point(|&first| first <= spike.neuron) - 1;
     while let Some(batch) = next_pieces(&mut reader).await? {
-        writer.extend(&batch.events, |&spike| (header.population_of(spike.neuron), spike));
-        writer.flush_if_full(write)?;
+        times.extend(&batch.events, |spike| (population_of(spike), grid.ms(spike.step)));
+        times.flush_if_full(write_times)?;
+        ids.extend(&batch.events, |spike| {
+            let index = population_of(spike);
+            (index, u64::from(spike.neuron - firsts[index]))
+        });
+        ids.flush_if_full(write_ids)?;
     }
-    writer.finish(write)?;
+    times.finish(write_times)?;
+    ids.finish(write_ids)?;
     write_nodes(selection, &names, &file.root)?;
     file.close()?;
     Ok(counts.iter().sum())

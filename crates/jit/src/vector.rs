@@ -158,7 +158,7 @@ pub trait Vector:
     }
 }
 
-/// For CPUs that are too old to fuse. The library's stand-in is so long that inlining it makes the build very slow.
+/// For CPUs that are too old to fuse. The library's fallback is so long that inlining it makes the build very slow.
 #[cfg(target_arch = "x86_64")]
 #[inline(never)]
 fn fused_by_lane(a: [f64; 8], b: [f64; 8], c: [f64; 8]) -> [f64; 8] {

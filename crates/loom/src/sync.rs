@@ -1,4 +1,4 @@
-//! Loom's stand-ins for `std::sync`, with atomics whose orderings [`check`](crate::check) can weaken.
+//! Loom's replacements for `std::sync`, with atomics whose orderings [`check`](crate::check) can weaken.
 
 use std::cell::{Cell, RefCell};
 use std::sync::LockResult;

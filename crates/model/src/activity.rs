@@ -25,7 +25,7 @@ pub struct Payload {
     pub spike: Spike,
     /// An index into its population's [`spike_factors`](crate::Population::spike_factors).
     pub slot: u32,
-    /// From 0 to [`SpikeFactor::GREATEST`](crate::SpikeFactor::GREATEST).
+    /// It is finite, and its [`SpikeFactor`](crate::SpikeFactor) may bound it further.
     pub factor: f64,
 }
 

@@ -16,7 +16,13 @@ pub fn neuron_models() -> Map<String, Json> {
     built_in.chain(of_library).map(|(name, params)| (name.to_owned(), params)).collect()
 }
 
+/// The equations of a neuron model of the library, as an entry of `neuron_models` has them.
+pub fn neuron_definition(name: &str) -> Option<Json> {
+    library::definition(name)
+}
+
 /// Each synapse model with whether it `learns`, and its `params`. One whose default depends on the weights is `null`.
+/// A model that is written as equations also has its whole `definition`.
 pub fn synapse_models() -> Map<String, Json> {
     let describe = |name: &str| {
         let rule = ranvier_plasticity::RULES.iter().find(|rule| rule.name == name);
@@ -25,10 +31,9 @@ pub fn synapse_models() -> Map<String, Json> {
         (name.to_owned(), json!({"learns": rule.is_some(), "params": params}))
     };
     let of_library = library::synapse_names().filter_map(|name| {
-        Some((
-            name.to_owned(),
-            json!({"learns": true, "params": library::synapse_definition(name)?["params"]}),
-        ))
+        let definition = library::synapse_definition(name)?;
+        let facts = json!({"learns": true, "params": definition["params"], "definition": definition});
+        Some((name.to_owned(), facts))
     });
     schema::synapse_models().into_iter().map(describe).chain(of_library).collect()
 }

@@ -12,7 +12,7 @@ use ranvier_equations::SampledFunction;
 use crate::error::Result;
 use crate::{
     ByDistance, Digest, Dynamics, End, EquationModel, Model, Network, Population, Projection, Receptor, Rule,
-    Value,
+    Symmetry, Value, ValueColumn,
 };
 
 impl Model {
@@ -55,6 +55,8 @@ pub(crate) enum Aspect {
     InitialWeight,
     /// The list of synapses that learn, with their initial weights if it has any.
     PlasticList,
+    /// What tells the synapses of a list apart if they have the same ends, delay and weight.
+    ListedValues,
     Recording,
 }
 
@@ -117,7 +119,8 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         let mut wiring = FactList { prefix: format!("projections.{index}"), facts: Vec::new() };
         wiring.circuit("", format_args!("{source}->{target}"));
         wiring.prefix = format!("projections.{source}->{target}.");
-        let list_digest = &model.tree["projections"][index]["rule"]["list"]["digest"];
+        let list = &model.tree["projections"][index]["rule"]["list"];
+        let list_digest = list.get("digest_without_columns").unwrap_or(&list["digest"]);
         // The state of synapses follows the order of a list. Weights that learn take the place of those in the model.
         let learns = projection.stdp().is_some();
         let has_state = learns || projection.tsodyks_by_synapse().is_some();
@@ -128,8 +131,25 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         };
         let of_rule = if projection.rule.list().is_some() && learns { Aspect::PlasticList } else { aspect };
         wiring.formula(of_rule, "rule", rule_text(projection, list_digest));
+        if let Some(list) = projection.rule.list().filter(|it| !it.columns.is_empty()) {
+            // Synapses that differ only in their values are ordered by those, unless a column numbers them.
+            let order = projection.column(ValueColumn::REPEAT).map_or(list.id.digest, |it| it.digest);
+            wiring.add(Aspect::ListedValues, "columns", format_args!("a set with the digest {order}"));
+        }
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
+        // Its opposite pairs make the two ends read alike.
+        let drawn_from = &network.populations[pairs[0].source].name;
+        wiring.circuit(
+            "symmetric",
+            if projection.symmetry == Symmetry::None {
+                "false".to_owned()
+            } else {
+                format!("true, drawn from {drawn_from}")
+            },
+        );
+        let value_delay = projection.value_delay_steps.map(|steps| network.time_ms(steps).to_string());
+        wiring.circuit("value_delay", value_delay.as_deref().unwrap_or("left out"));
         let of_seed = projection.own_seed.map(|seed| format!(" of the seed {seed}")).unwrap_or_default();
         wiring.add(aspect, "stream", format_args!("{}{of_seed}", projection.stream));
         let text = |name: &str, formula: Option<&ByDistance>, value: Value| {
@@ -154,6 +174,7 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         );
         let receptors = pairs
             .iter()
+            .filter(|it| it.passes_on())
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
         wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
         wiring.synapses(pairs, modulators, &network);
@@ -173,8 +194,11 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
     Ok([vec![whole.facts], projections, populations.collect()])
 }
 
-/// The text of a projection's `value` with this `name`, which includes its stream if it has its own.
+/// The text of a projection's `value` with this `name`, which includes its column or its stream if it has its own.
 fn with_stream(projection: &Projection, name: &str, value: impl Display) -> String {
+    if let Some(column) = projection.column(name) {
+        return column.to_string();
+    }
     match projection.value_streams.get(name) {
         Some(stream) => format!("{value} from the stream {stream}"),
         None => value.to_string(),

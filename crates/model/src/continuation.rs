@@ -43,6 +43,9 @@ impl Model {
                     "keep the list, since these synapses go on with the weights that they have learnt; to give them \
                      others, add to the projection's assignments (set_weights in Python)"
                 }
+                (Aspect::ListedValues, _) => {
+                    "keep the list's columns, or give both lists the same column \"repeat\" that numbers the synapses of each pair"
+                }
                 (Aspect::ListedWiring(number), _) => {
                     relisted.push(number);
                     continue;

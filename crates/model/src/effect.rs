@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ranvier_equations::Slot;
 
 use crate::error::Result;
-use crate::{Dynamics, EquationModel, Network, NeuronValue, Projection, Receptor};
+use crate::{Dynamics, EquationModel, Network, NeuronValue, Projection, Receptor, Symmetry};
 
 /// A projection between two populations, in a few numbers.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +39,11 @@ impl Network {
         for pairs in self.projections.chunk_by(|a, b| a.number == b.number) {
             let wired = &pairs[..pairs.partition_point(|it| !it.is_modulator())];
             let tallies = match pairs[0].rule.list() {
-                Some(list) if wired.len() > 1 || list.has_weights => Some(list.tally(self, wired)?),
+                Some(list)
+                    if (wired.len() > 1 || list.has_weights) && pairs[0].symmetry == Symmetry::None =>
+                {
+                    Some(list.tally(self, wired)?)
+                }
                 _ => None,
             };
             for (at, projection) in pairs.iter().enumerate() {

@@ -69,12 +69,14 @@ impl End {
     }
 
     /// The positions of those whose indices in this population lie in a range.
+    #[inline]
     pub fn positions(&self, indices: &Range<u32>) -> Range<u32> {
         let positions = self.view.positions(indices);
         self.before + positions.start..self.before + positions.end
     }
 
     /// The position of one of its neurons, which has this index in this population.
+    #[inline]
     pub fn position(&self, index: u32) -> u32 {
         self.positions(&(index..index)).start
     }

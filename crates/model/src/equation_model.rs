@@ -99,6 +99,9 @@ impl SynapseEquations {
     pub(crate) fn only_initializes(&self, parameter: &str) -> bool {
         let SynapseDefinition {
             equations,
+            method: _,
+            update,
+            periodic,
             on_pre,
             on_post,
             on_modulator,
@@ -110,9 +113,9 @@ impl SynapseEquations {
             is_lazy: _,
             requires: _,
         } = &self.definition;
-        let others = [on_pre, on_post, on_modulator, post_update, post_event, post_delays, min, max];
+        let others = [update, on_pre, on_post, on_modulator, post_update, post_event, post_delays, min, max];
         self.params_of_target.iter().all(|name| parameter.strip_suffix(OF_TARGET) != Some(name))
-            && only_initializes(parameter, initial, equations, others.into_iter())
+            && only_initializes(parameter, initial, equations, others.into_iter().chain(periodic))
     }
 }
 

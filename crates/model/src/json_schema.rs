@@ -51,6 +51,9 @@ fn shape(name: &str, key: &str) -> Json {
             json!({ "additionalProperties": table("neuron_model", schema::SYNAPSE_MODEL) })
         }
         ("neuron_model", "weights") => table("weights", schema::WEIGHTS),
+        ("neuron_model", "periodic") => one_or_several(table("periodic", schema::PERIODIC)),
+        ("projection", "normalise") => table("normalise", schema::NORMALISE),
+        ("normalise", "method") => json!({ "enum": schema::NORMALISATION_METHODS }),
         ("neuron_model", "params") => {
             json!({ "additionalProperties": { "anyOf": [reference("value"), table("function", schema::SAMPLED_FUNCTION)] } })
         }
@@ -106,6 +109,7 @@ fn shape(name: &str, key: &str) -> Json {
         ("projection", "record") => table("weight_records", schema::WEIGHT_RECORDS),
         ("weight_records", "weights") => one_or_several(table("chosen_weights", schema::CHOSEN_WEIGHTS)),
         ("weight_records", "histogram") => one_or_several(table("histogram", schema::HISTOGRAM)),
+        ("weight_records", "at_spikes") => table("at_spikes", schema::AT_SPIKES),
         ("projection", "mask") => table("mask", schema::MASKS),
         ("projection", "stream") => table("streams", schema::STREAMS),
         ("mask" | "slice", _) if schema::MASKS.contains(&key) => table(key, schema::mask(key)),
@@ -113,7 +117,7 @@ fn shape(name: &str, key: &str) -> Json {
         (_, "neurons") => table("slice", &[schema::SLICE, schema::MASKS].concat()),
         ("model" | "population", "name") => json!({ "type": "string" }),
         ("population", "size") => json!({ "type": "integer", "minimum": 1 }),
-        (_, "allow_autapses" | "allow_multapses" | "clip" | "negative" | "this_run_only") => {
+        (_, "allow_autapses" | "allow_multapses" | "symmetric" | "clip" | "negative" | "this_run_only") => {
             json!({ "type": "boolean" })
         }
         _ => json!({}),
@@ -203,6 +207,13 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         }
         ("projection", "params") => "Those of the synapse model, with NEST's names and units.",
         ("projection", "learning") => "If false, plastic synapses keep the weights that they have.",
+        ("projection", "normalise") => {
+            "Puts the sum of each target's plastic weights back, at regular times."
+        }
+        ("projection", "symmetric") => "Gives each synapse a mirror image, as gap junctions need.",
+        ("projection", "value_delay") => {
+            "In ms: how late its synapses see their sources' variables, if not by their delay."
+        }
         ("projection", "record") => "The weights of chosen synapses, or a histogram, at regular times.",
         ("projection", "assignments") => "Weights that plastic or listed synapses are given at later times.",
         ("projection", "delay") => {
@@ -217,7 +228,7 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
             "For a fixed degree: the weight of a partner, as a formula of distance, dx, dy and dz."
         }
         ("rule", "list") => {
-            "A Parquet file with the columns source and target, and perhaps weight and delay."
+            "A Parquet file with the columns source and target, and perhaps weight, delay, and parameters or variables of the synapse model."
         }
         ("current", "amplitude") => "In pA: steady, a schedule, samples or a sine.",
         ("slice", "stop") => "The first index that is left out.",
@@ -229,7 +240,7 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         (_, "clip") => "Move a draw beyond min or max onto it, instead of drawing again.",
         (_, "C_m") => "The membrane's capacitance, in pF.",
         (_, "I_e") => "A constant current, in pA.",
-        (_, "start" | "stop" | "interval" | "t_ref" | "dead_time" | "time" | "times") => "In ms.",
+        (_, "start" | "stop" | "every" | "interval" | "t_ref" | "dead_time" | "time" | "times") => "In ms.",
         _ if key.starts_with("tau") => "In ms.",
         ("params", _) if key.starts_with(['V', 'E']) => "In mV.",
         _ => return None,

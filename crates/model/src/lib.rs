@@ -10,6 +10,7 @@ pub mod catalog;
 mod check;
 mod compare;
 mod continuation;
+mod coupling;
 mod dead_time;
 mod digest;
 mod edit;
@@ -33,6 +34,8 @@ mod nest;
 mod network;
 mod neuron_value;
 mod node;
+mod packed_weights;
+mod passes;
 mod receptor;
 mod rule;
 mod schema;
@@ -52,6 +55,7 @@ mod weight_range;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
 pub use continuation::{Continuation, GivenSpike, Relisted};
+pub use coupling::{SourceValues, SourceVariable, Symmetry, VALUE_STEPS_AHEAD};
 pub use dead_time::SourceStage;
 pub use digest::Digest;
 pub use effect::Connectivity;
@@ -60,16 +64,17 @@ pub use ends::{End, Ends, Overlap};
 pub use equation_model::EquationModel;
 pub use error::{ErrorKind, ErrorPlace, ModelError, PathKey};
 pub use json_schema::json_schema;
-pub use list::{ListColumns, ListSummary};
-pub use list_id::{ConnectionList, ListContents, ListId};
+pub use list::{ListColumns, ListSummary, patiently};
+pub use list_id::{ConnectionList, ListContents, ListId, ValueColumn};
 pub use live::{
     Answer, Change, ChosenPair, Edit, Edited, Editor, GivenValue, Query, RunInputs, StimulusKind,
-    SynapseChoice,
+    SynapseChoice, SynapseCount,
 };
 pub use mean_field::{last_spike_ages, rates_after_hz, stationary_rates_hz, stimulus_changes};
 pub use model::Model;
 pub use network::*;
 pub use neuron_value::{MixedValue, NeuronValue};
+pub use passes::{Normalisation, NormalisationMethod, PassPeriod};
 pub use ranvier_random::{Distribution, Family, Value};
 pub use ranvier_space::Positions;
 pub use receptor::Receptor;
@@ -87,7 +92,9 @@ pub use synapse::{
 pub use time_grid::TimeGrid;
 pub use units::{in_held_unit, si_unit};
 pub use view::View;
-pub use weight_assignment::{AssignedWeights, ListHistory, MiscountedWeights, WeightAssignment, chosen_rows};
+pub use weight_assignment::{
+    AssignedWeights, ListHistory, MiscountedWeights, SingleWeight, WeightAssignment, chosen_rows,
+};
 pub use weight_range::{Extremes, hull};
 
 /// The largest number in a model: far beyond any physiology, and far from overflow in the products that are made of it.

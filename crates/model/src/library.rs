@@ -25,6 +25,12 @@ pub(crate) fn synapse_definition(name: &str) -> Option<Json> {
     definition_in(&SYNAPSES, name)
 }
 
+/// The equations of the built-in learning rule with this `name`, for synapses that differ in a parameter.
+pub(crate) fn built_in_rule(name: &str) -> Json {
+    let definition = SYNAPSES.get_dir("built-in").and_then(|folder| definition_in(folder, name));
+    definition.expect("each built-in rule has a file")
+}
+
 fn names_in<'a>(folder: &'a Dir) -> impl Iterator<Item = &'a str> {
     folder.files().filter_map(|file| file.path().file_stem()?.to_str())
 }

@@ -58,7 +58,8 @@ const MODELS: &[Advice] = &[
     advice(
         "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_cond_beta iaf_cond_exp_* iaf_cond_alpha_* iaf_bw_2001_exact iaf_ch* \
          iaf_tum_* aeif_psc_alpha aeif_psc_delta* aeif_cond_alpha_* eprop_* gif_cond_* gif_pop_* gif_psc_exp_* glif_cond \
-         glif_psc_* hh_cond_beta_* hh_psc_alpha_* *mat2_* pp_* ht_neuron parrot_neuron_* erfc_neuron",
+         glif_psc_* hh_cond_beta_* hh_psc_alpha_* *mat2_* pp_* ht_neuron parrot_neuron_* erfc_neuron \
+         *_rate_opn gauss_rate_* sigmoid_rate_gg_*",
         "is a neuron model of NEST that Ranvier does not have",
         OUR_NEURONS,
     ),
@@ -157,8 +158,13 @@ const SYNAPSE_MODELS: &[Advice] = &[
         "give stdp_synapse",
     ),
     advice(
+        "rate_connection_*",
+        "is the name in NEST",
+        "give rate_connection, with a delay of 0 if it is instantaneous",
+    ),
+    advice(
         "quantal_stp_synapse stdp_facetshw_* urbanczik_* \
-         jonke_* ht_synapse cont_delay_* eprop_* gap_junction *_connection*",
+         jonke_* ht_synapse cont_delay_* eprop_* diffusion_connection sic_connection",
         "is a synapse model of NEST that Ranvier does not have",
         "choose one from docs/plasticity.md or docs/short-term.md",
     ),

@@ -41,6 +41,9 @@ pub(crate) const NEURON_MODEL: Keys = &[
 pub(crate) const SYNAPSE_MODEL: Keys = &[
     "equations",
     "params",
+    "method",
+    "update",
+    "periodic",
     "on_pre",
     "on_post",
     "on_modulator",
@@ -48,10 +51,14 @@ pub(crate) const SYNAPSE_MODEL: Keys = &[
     "post_event",
     "post_delays",
     "lazy",
+    "pairing_times",
     "weights",
     "initial",
     "requires",
 ];
+pub(crate) const PERIODIC: Keys = &["every", "start", "statements"];
+pub(crate) const NORMALISE: Keys = &["every", "start", "method", "sum"];
+pub(crate) const NORMALISATION_METHODS: Keys = &["divide", "subtract"];
 pub(crate) const WEIGHTS: Keys = &["min", "max"];
 pub(crate) const SAMPLED_FUNCTION: Keys = &["values", "interval"];
 pub(crate) const NEURONS: Keys = &[
@@ -75,8 +82,18 @@ pub(crate) const FIRED: Keys = &["time", "neurons", "times"];
 pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];
-pub(crate) const WEIGHT_ASSIGNMENT: Keys =
-    &["time", "sources", "targets", "variable", "weight", "factor", "weights", "range", "this_run_only"];
+pub(crate) const WEIGHT_ASSIGNMENT: Keys = &[
+    "time",
+    "sources",
+    "targets",
+    "variable",
+    "weight",
+    "factor",
+    "weights",
+    "single_weights",
+    "range",
+    "this_run_only",
+];
 /// A value of neurons, and others for some of them.
 pub(crate) const EXCEPTIONS: Keys = &["all", "except"];
 pub(crate) const EXCEPTION: Keys = &["neurons", "value"];
@@ -101,13 +118,16 @@ pub(crate) const PROJECTION: Keys = &[
     "receptor",
     "allow_autapses",
     "allow_multapses",
+    "symmetric",
     "stream",
     "mask",
     "p",
     "synapse_model",
     "params",
     "learning",
+    "normalise",
     "axonal_delay",
+    "value_delay",
     "latency",
     "weight_limit",
     "modulator",
@@ -122,7 +142,8 @@ pub(crate) const LIST_HISTORY: Keys = &["step", "assignments"];
 /// What can have a random stream of its own in a projection.
 pub(crate) const STREAMS: Keys =
     &["pairs", "seed", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
-pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram"];
+pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram", "at_spikes"];
+pub(crate) const AT_SPIKES: Keys = &["sources", "targets", "variable"];
 pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "variable", "interval"];
 pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "variable", "interval", "bins", "min", "max"];
 
@@ -236,10 +257,10 @@ pub(crate) fn params(model: &str) -> Keys {
         "iaf_psc_exp" => iaf_and!("tau_syn_ex", "tau_syn_in"),
         "iaf_psc_alpha" => iaf_and!("tau_syn_ex", "tau_syn_in", "V_min"),
         "iaf_psc_delta" => iaf_and!("V_min", "refractory_input"),
-        "poisson_source" => &["rate", "start", "stop"],
-        "gamma_source" => &["rate", "order", "start", "stop"],
-        "refractory_source" => &["rate", "dead_time", "start", "stop"],
-        "spike_source" => &["times"],
+        "poisson_source" => &["rate", "start", "stop", "tau_minus", "tau_minus_triplet"],
+        "gamma_source" => &["rate", "order", "start", "stop", "tau_minus", "tau_minus_triplet"],
+        "refractory_source" => &["rate", "dead_time", "start", "stop", "tau_minus", "tau_minus_triplet"],
+        "spike_source" => &["times", "tau_minus", "tau_minus_triplet"],
         _ => &[],
     }
 }
@@ -268,12 +289,15 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["neuron_models", _] => NEURON_MODEL,
         ["synapse_models", _] => SYNAPSE_MODEL,
         ["neuron_models" | "synapse_models", _, "weights"] => WEIGHTS,
+        ["synapse_models", _, "periodic"] => PERIODIC,
         ["projections"] => PROJECTION,
+        ["projections", "normalise"] => NORMALISE,
         ["projections", "assignments"] => WEIGHT_ASSIGNMENT,
         ["projections", "source" | "target" | "modulator"] => PART,
         ["projections", "record"] => WEIGHT_RECORDS,
         ["projections", "record", "weights"] => CHOSEN_WEIGHTS,
         ["projections", "record", "histogram"] => HISTOGRAM,
+        ["projections", "record", "at_spikes"] => AT_SPIKES,
         ["populations", "positions"] => POSITIONS,
         [.., "mask" | "neurons", name] => mask(name),
         [.., "sine"] => SINE,

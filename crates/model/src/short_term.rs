@@ -40,17 +40,23 @@ pub struct NmdaGating {
     pub tau_decay_ms: f64,
 }
 
-/// How the factor in one slot of a population's payloads follows from a neuron's spikes.
+/// How the factor in one slot of a population's payloads comes about.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SpikeFactor {
     /// It is the share of all resources that the spike releases.
     Tsodyks(Tsodyks<f64>),
     /// It is the jump of the gating variable.
     Nmda(NmdaGating),
+    /// It is a variable of the neuron at the end of the spike's step, for the `on_pre` of synapses that follow equations.
+    /// It can be any finite number, and does not follow from the spikes.
+    Variable {
+        /// An index into the neuron's [`recordables`](crate::Dynamics::recordables).
+        recordable: usize,
+    },
 }
 
 impl SpikeFactor {
-    /// No factor has a greater magnitude, and only that of NMDA can lie outside 0 to 1.
+    /// No factor of a weight has a greater magnitude, and only that of NMDA can lie outside 0 to 1.
     pub const GREATEST: f64 = 2.0;
     /// The most that one population can have.
     pub const MOST_SLOTS: usize = 1000;

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use ranvier_equations::{CompiledSynapse, Dimension, SampledFunction, SynapseDefinition};
+use ranvier_equations::{CompiledSynapse, Dimension, SampledFunction, SynapseDefinition, SynapsePasses};
 use ranvier_plasticity::{RULES, RuleKind, RuleValues};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ModelError, Result};
-use crate::{Network, NeuronId, Projection, Step, Tsodyks, Value, View};
+use crate::{Network, NeuronId, Normalisation, PassPeriod, Projection, Step, Tsodyks, Value, View};
 
 /// NEST's `synapse_model`, with its parameters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,10 +44,16 @@ pub struct Stdp {
     pub latency_steps: Option<Step>,
     /// At each multiple of this they catch up with their targets' clock, ahead of the sources' spikes within the latency.
     pub deliver_steps: Option<Step>,
+    /// Whether their targets are sources of spikes, which take no input. The synapses then only learn.
+    pub ends_on_sources: bool,
     /// If not, the weights stay as they were loaded or drawn.
     pub is_learning: bool,
     /// What is kept of the weights as time passes.
     pub records: Vec<WeightRecord>,
+    /// If there is one, it is the last of its periodic [passes](Self::passes).
+    pub normalisation: Option<Normalisation>,
+    /// When each of those comes.
+    pub periods: Vec<PassPeriod>,
 }
 
 /// The two kinds of rule.
@@ -70,6 +76,8 @@ pub struct TraceRule {
     pub tau_minus_ms: f64,
     /// That of the slow postsynaptic trace.
     pub tau_minus_triplet_ms: f64,
+    /// It has none but for its normalisation.
+    pub(crate) passes: Box<SynapsePasses>,
 }
 
 /// One projection's synapse model, from the library or from the model itself.
@@ -81,14 +89,22 @@ pub struct SynapseEquations {
     pub definition: SynapseDefinition,
     /// What the engine runs.
     pub compiled: CompiledSynapse,
-    /// The items of its parameters in the order of their names, and then those of the target that it reads.
+    /// The items of its parameters in the order of their names, and then those of the target and the source that it reads.
     pub params: Vec<(String, Value)>,
     /// What the target calls those of them that are its own.
     pub(crate) params_of_target: Vec<String>,
+    /// The same for the source.
+    pub(crate) params_of_source: Vec<String>,
+    /// Whether its name is that of a file of the library, and not of one of the model's own.
+    pub(crate) is_of_library: bool,
     /// The parameters that are functions of time.
     pub functions: Vec<SampledFunction>,
     /// What the weights that it passes on measure, where the equations tell.
     pub(crate) passed_dimension: Option<Dimension>,
+    /// Whether it stands for a built-in rule whose synapses differ in a parameter.
+    pub is_built_in: bool,
+    /// The longest of its `pairing_times`, if it names any. Its synapses then wait for their source however long that takes.
+    pub pairing_ms: Option<f64>,
 }
 
 /// What is recorded, read or set of a synapse. Any variable goes the way of the weight, and stands in its place there.
@@ -114,7 +130,7 @@ impl SynapseVariable {
     }
 }
 
-/// Some synapses of which one variable is sampled at regular times.
+/// Some synapses of which one variable is sampled, at regular times or at the spikes of their sources.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WeightRecord {
     /// What is sampled.
@@ -123,10 +139,12 @@ pub struct WeightRecord {
     pub sources: View,
     /// ...onto these of the target population.
     pub targets: View,
-    /// A sample is taken at every multiple of this.
+    /// A sample is taken at every multiple of this. If it `is_at_spikes`, this is only a guess at the time between those.
     pub interval_steps: Step,
     /// If the weights are only counted. Otherwise each is kept.
     pub histogram: Option<WeightBins>,
+    /// Whether a synapse is sampled whenever it has taken a spike. It then gives two samples: its source, and its value.
+    pub is_at_spikes: bool,
 }
 
 impl WeightRecord {
@@ -142,7 +160,7 @@ impl WeightRecord {
     pub fn samples(&self, network: &Network, projection: &Projection, neurons: &Range<NeuronId>) -> f64 {
         let targets = self.targets.positions(&network.target_indices(projection, neurons)).len() as f64;
         let bins = self.histogram.map_or(f64::INFINITY, |bins| targets * f64::from(bins.count));
-        self.synapses(network, projection, neurons).min(bins)
+        self.synapses(network, projection, neurons).min(bins) * if self.is_at_spikes { 2.0 } else { 1.0 }
     }
 }
 

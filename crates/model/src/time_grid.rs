@@ -28,11 +28,13 @@ impl TimeGrid {
     }
 
     /// The time at which `step` ends, which is also the length of that many steps.
+    #[inline]
     pub fn ms(self, step: Step) -> f64 {
         f64::from(step) * self.ticks_per_step / self.ticks_per_ms
     }
 
     /// The same time in seconds.
+    #[inline]
     pub fn seconds(self, step: Step) -> f64 {
         f64::from(step) * self.ticks_per_step / (self.ticks_per_ms * 1e3)
     }

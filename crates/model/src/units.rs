@@ -35,8 +35,10 @@ impl Node<'_> {
     /// This part of the model, with the unit that its `key` implies. Under other keys it keeps that of its table.
     pub(crate) fn with_unit_of(self, key: &str) -> Self {
         let dimension = match key {
-            "delay" | "axonal_delay" | "modulator_delay" | "latency" | "start" | "stop" | "time"
-            | "times" | "interval" | "deliver_interval" | "dead_time" | "t_ref" => Dimension::TIME,
+            "delay" | "axonal_delay" | "value_delay" | "modulator_delay" | "latency" | "start" | "stop"
+            | "time" | "times" | "every" | "interval" | "deliver_interval" | "dead_time" | "t_ref" => {
+                Dimension::TIME
+            }
             _ if key.starts_with("tau") => Dimension::TIME,
             "V_m" | "E_L" | "V_reset" | "V_th" | "V_min" => Dimension::VOLTAGE,
             "currents" | "I_e" => Dimension::CURRENT,

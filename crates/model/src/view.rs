@@ -67,8 +67,10 @@ impl View {
     }
 
     /// The positions of those of its neurons whose indices lie in a range.
+    #[inline]
     pub fn positions(&self, indices: &Range<u32>) -> Range<u32> {
         let count_below = |index: u32| match &self.0 {
+            Indices::Slice { start, step: 1, len } => index.saturating_sub(*start).min(*len),
             Indices::Slice { start, step, len } => index.saturating_sub(*start).div_ceil(*step).min(*len),
             Indices::Listed(indices) => indices.partition_point(|&other| other < index) as u32,
         };
@@ -76,6 +78,7 @@ impl View {
     }
 
     /// The position of the neuron with this `index`, if it is in the view.
+    #[inline]
     pub fn position(&self, index: u32) -> Option<u32> {
         self.positions(&(index..index + 1)).next()
     }

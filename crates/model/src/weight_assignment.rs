@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ModelError, Result};
+use crate::list::batch::extremes;
 use crate::{Digest, Extremes, LARGEST, Network, NeuronValue, Projection, Step, SynapseVariable, View};
 
 /// New weights for some synapses of one [`Projection`], which learns or is a list.
@@ -36,6 +37,35 @@ pub enum AssignedWeights {
     Each(Arc<[Vec<f64>]>),
     /// None changes. It says that all weights of a list lie in this range at this point of its run.
     Within(Extremes),
+    /// These synapses get a weight each, and the others keep theirs. They are ordered by target and place.
+    Single(Arc<[SingleWeight]>),
+}
+
+/// A new weight for one synapse of a [`WeightAssignment`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SingleWeight {
+    /// The position of its target among the chosen ones.
+    pub target: u32,
+    /// Its place among that target's chosen synapses, in the order of [`AssignedWeights::Each`].
+    pub place: u32,
+    /// What it is given.
+    pub weight: f64,
+}
+
+impl AssignedWeights {
+    /// Orders some `weights` for [`Self::Single`]. Of several for one synapse, the first counts.
+    pub(crate) fn single(weights: impl Iterator<Item = SingleWeight>) -> Self {
+        let mut weights = Vec::from_iter(weights);
+        weights.sort_by_key(|it| (it.target, it.place));
+        weights.dedup_by_key(|it| (it.target, it.place));
+        Self::Single(weights.into())
+    }
+}
+
+/// Those of some ordered `weights` that are for the target at this `position`.
+fn onto(weights: &[SingleWeight], position: u32) -> &[SingleWeight] {
+    let from = &weights[weights.partition_point(|it| it.target < position)..];
+    &from[..from.partition_point(|it| it.target == position)]
 }
 
 /// What a run has done to a list before some step. It stands in for the list's earlier assignments, which a changed
@@ -69,6 +99,11 @@ impl WeightAssignment {
     ) -> Result<(), MiscountedWeights> {
         let positions = self.targets.positions(indices);
         let mut counts = vec![0; positions.len()];
+        // For each target, its single weights that have yet to be given.
+        let mut left: Vec<_> = match &self.weights {
+            AssignedWeights::Single(all) => positions.clone().map(|position| onto(all, position)).collect(),
+            _ => Vec::new(),
+        };
         visit(&mut |target, weight| {
             let position = self.targets.position(target).expect("only chosen synapses are shown");
             let count = &mut counts[(position - positions.start) as usize];
@@ -79,9 +114,20 @@ impl WeightAssignment {
                     lists[position as usize].get(*count).map_or(*weight, |it| *it)
                 }
                 AssignedWeights::Within(_) => *weight,
+                AssignedWeights::Single(_) => match &mut left[(position - positions.start) as usize] {
+                    own if own.first().is_some_and(|next| next.place as usize == *count) => {
+                        own.split_off_first().map_or(*weight, |next| next.weight)
+                    }
+                    _ => *weight,
+                },
             };
             *count += 1;
         });
+        if let Some(beyond) = left.iter().find_map(|own| own.last()) {
+            let synapses = counts[(beyond.target - positions.start) as usize] as u32;
+            let (target, weights) = (self.targets.index(beyond.target), beyond.place.saturating_add(1));
+            return Err(MiscountedWeights { target, weights, synapses });
+        }
         let AssignedWeights::Each(lists) = &self.weights else { return Ok(()) };
         let all = positions.zip(counts).map(|(position, synapses)| MiscountedWeights {
             target: self.targets.index(position),
@@ -105,15 +151,16 @@ impl WeightAssignment {
         })
     }
 
-    /// The weights that it gives as numbers.
+    /// The weights that it gives as numbers. Of a list for a target, they are only the least and the greatest.
     pub(crate) fn named_weights(&self) -> impl Iterator<Item = f64> {
         let (few, lists) = match &self.weights {
             AssignedWeights::Same(weight) => (vec![*weight], &[][..]),
             AssignedWeights::Within((least, greatest)) => (vec![*least, *greatest], &[][..]),
             AssignedWeights::Each(lists) => (Vec::new(), &lists[..]),
             AssignedWeights::Scaled(_) => (Vec::new(), &[][..]),
+            AssignedWeights::Single(all) => (all.iter().map(|it| it.weight).collect(), &[][..]),
         };
-        few.into_iter().chain(lists.iter().flatten().copied())
+        few.into_iter().chain(lists.iter().filter_map(|list| extremes(list)).flatten())
     }
 
     /// Exact: assignments of a `projection` that read the same are the same.
@@ -127,6 +174,12 @@ impl WeightAssignment {
                     (0..).zip(list).map(move |(nth, weight)| Digest::of(&[target, nth, weight.to_bits()]))
                 });
                 format!("weights with the digest {}", each.sum::<Digest>())
+            }
+            AssignedWeights::Single(all) => {
+                let each = all
+                    .iter()
+                    .map(|it| Digest::of(&[it.target.into(), it.place.into(), it.weight.to_bits()]));
+                format!("single weights with the digest {}", each.sum::<Digest>())
             }
         };
         let weights = match projection.variable_name(self.variable) {
@@ -205,6 +258,17 @@ impl Projection {
 }
 
 impl Network {
+    /// Makes it the network of a script that sets the weights of all static lists, within their initial range. That takes more memory.
+    pub fn suppose_lists_are_set(&mut self) {
+        for index in 0..self.projections.len() {
+            let list = &self.projections[index];
+            if list.is_static_list() && !list.is_set_list() {
+                let range = self.range_assignment(list, 0, list.initial_extremes());
+                self.projections[index].assignments.push(range);
+            }
+        }
+    }
+
     /// Moves the history of each list on to this `step`, so that its earlier assignments are no longer needed.
     pub(crate) fn extend_histories(&mut self, step: Step) {
         let new_steps = |pair: &Projection| pair.history.as_ref().map_or(0, |it| it.step)..step;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use disjoint::DisjointSet;
 use ranvier_model::Step;
 
-use crate::cost::{LockStep, Workload};
-use crate::graph::{Lookaheads, PopulationGraph};
+use crate::cost::{LockStep, Workload, foreign_values, receiving_s};
+use crate::graph::{Edge, Lookaheads, PopulationGraph};
 use crate::machine::{hosts, rank_ranges};
 use crate::placement::{Group, Layout, Line, Segment};
 use crate::{Costs, Machine, Rank};
@@ -28,6 +28,8 @@ pub(crate) struct Bin {
 pub(crate) struct Coupling {
     pub machines: Vec<usize>,
     pub lock_step: LockStep,
+    /// The longest that one of them takes to receive a step's values of coupled neurons.
+    pub values_s: f64,
 }
 
 /// The conditions under which plans are compared.
@@ -45,6 +47,9 @@ pub(crate) struct Forecaster<'a> {
     /// How many times the engine's estimate each machine would take at the usual speed, for its threads' waiting for
     /// each other and their taking turns.
     slowdowns: Vec<f64>,
+    /// The group of each population, and the edges that carry values into each group.
+    group_of: Vec<usize>,
+    value_edges: Vec<Vec<&'a Edge>>,
 }
 
 impl<'a> Forecaster<'a> {
@@ -65,6 +70,9 @@ impl<'a> Forecaster<'a> {
         };
         let (hosts, ranks, slowdowns) =
             (hosts(machines), rank_ranges(machines), machines.iter().map(slowdown).collect());
+        let group_of = graph.group_of(groups.iter().map(|group| &group.populations));
+        let mut value_edges = vec![Vec::new(); groups.len()];
+        graph.value_edges().for_each(|edge| value_edges[group_of[edge.target]].push(edge));
         Self {
             graph,
             groups,
@@ -76,6 +84,8 @@ impl<'a> Forecaster<'a> {
             hosts,
             ranks,
             slowdowns,
+            group_of,
+            value_edges,
         }
     }
 
@@ -162,7 +172,7 @@ impl<'a> Forecaster<'a> {
         let scale = tried.map_or(1.0, |it| it.work_factor / self.costs.work_factor);
         greatest(couplings.iter().map(|coupling| {
             let work_s = scale * coupling.busiest_s(machines_s);
-            work_s + self.wait_s(coupling.lock_step, work_s) + self.poor_link_s(coupling)
+            work_s + self.wait_s(coupling.lock_step, work_s) + self.poor_link_s(coupling) + coupling.values_s
         }))
     }
 
@@ -171,9 +181,34 @@ impl<'a> Forecaster<'a> {
     }
 
     /// What the poorest link of a coupling adds to a step.
-    pub fn poor_link_s(&self, Coupling { machines, lock_step }: &Coupling) -> f64 {
+    pub fn poor_link_s(&self, Coupling { machines, lock_step, .. }: &Coupling) -> f64 {
         let extra_s = greatest(machines.iter().map(|&machine| self.machines[machine].extra_latency_s));
         if machines.len() > 1 { extra_s / f64::from(lock_step.lookahead) } else { 0.0 }
+    }
+
+    /// How long a `machine` takes to receive a step's values from other machines. It has a part of each of some ascending
+    /// `groups`, and `sharers` says how many machines have one.
+    pub fn values_s(&self, machine: usize, groups: &[usize], sharers: impl Fn(usize) -> usize) -> f64 {
+        let ranks = f64::from(self.machines[machine].ranks);
+        let machine_share = |group| 1.0 / sharers(group) as f64;
+        let edges = groups.iter().flat_map(|&group| {
+            self.value_edges[group].iter().map(move |&edge| (edge, machine_share(group) / ranks))
+        });
+        let own_share = |population: usize| match self.group_of[population] {
+            group if groups.binary_search(&group).is_ok() => machine_share(group),
+            _ => 0.0,
+        };
+        // Each rank is sent a copy of its own.
+        receiving_s(ranks * foreign_values(self.graph.network, edges, own_share), self.costs.latency_s)
+    }
+
+    /// The same for a machine of a `bin`.
+    fn values_of_bin_s(&self, bin: &Bin) -> f64 {
+        let is_coupled = bin.groups.iter().any(|&group| !self.value_edges[group].is_empty());
+        let Some(&machine) = bin.machines.first().filter(|_| is_coupled) else { return 0.0 };
+        let mut groups = bin.groups.clone();
+        groups.sort_unstable();
+        self.values_s(machine, &groups, |_| bin.machines.len())
     }
 
     /// The bins of several machines, and last the whole run.
@@ -182,19 +217,22 @@ impl<'a> Forecaster<'a> {
             bin.groups.iter().map(|&group| self.lookaheads.inside[group]).fold(Step::MAX, Step::min)
         };
         let between = self.lookaheads.between;
+        let values_s = greatest(bins.iter().map(|bin| self.values_of_bin_s(bin)));
         if let [only] = bins {
             let lock_step =
                 LockStep { machines: only.machines.len().max(1), lookahead: inside(only).min(between) };
-            return vec![Coupling { machines: only.machines.clone(), lock_step }];
+            return vec![Coupling { machines: only.machines.clone(), lock_step, values_s }];
         }
         // The slowest message in any of these bins holds up the whole run, so each is as wide as all of them together.
         let width = Bin::machines_that_share(bins);
         let shared = bins.iter().filter(|bin| bin.machines.len() > 1).map(|bin| Coupling {
             machines: bin.machines.clone(),
             lock_step: LockStep { machines: width, lookahead: inside(bin) },
+            values_s: self.values_of_bin_s(bin),
         });
         let machines = Vec::from_iter(bins.iter().flat_map(|bin| bin.machines.clone()));
-        let run = Coupling { lock_step: LockStep::between_groups(machines.len(), between), machines };
+        let run =
+            Coupling { lock_step: LockStep::between_groups(machines.len(), between), machines, values_s };
         shared.chain([run]).collect()
     }
 

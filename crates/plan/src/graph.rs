@@ -7,7 +7,7 @@ use ranvier_model::{Network, Step};
 
 use crate::PopulationSet;
 
-/// A projection that has synapses.
+/// The spikes or the values that a projection carries. One that carries both has two edges.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Edge {
     /// Its index.
@@ -18,6 +18,7 @@ pub(crate) struct Edge {
     pub synapses: f64,
     /// Whether it depends on distance.
     pub is_spatial: bool,
+    pub carries_values: bool,
 }
 
 /// Edges that share a channel.
@@ -56,21 +57,31 @@ pub(crate) struct PopulationGraph<'a> {
 
 impl<'a> PopulationGraph<'a> {
     pub fn new(network: &'a Network) -> Self {
-        let edges = network.projections.iter().enumerate().map(|(index, projection)| Edge {
-            projection: index,
-            is_spatial: projection.rule.spatial().is_some(),
-            source: projection.source,
-            target: projection.target,
-            lookahead: network.lookahead_steps(projection),
-            synapses: network.expected_synapses(projection),
+        let edges = network.projections.iter().enumerate().flat_map(|(index, projection)| {
+            let edge = |carries_values, lookahead| Edge {
+                projection: index,
+                is_spatial: projection.rule.spatial().is_some(),
+                carries_values,
+                source: projection.source,
+                target: projection.target,
+                lookahead,
+                synapses: network.expected_synapses(projection),
+            };
+            let of_spikes =
+                network.carries_spikes(projection).then(|| edge(false, network.lookahead_steps(projection)));
+            let of_values = (network.carries_values(projection))
+                .then(|| edge(true, network.value_lookahead_steps(projection)));
+            of_spikes.into_iter().chain(of_values)
         });
-        Self {
-            network,
-            edges: edges
-                .filter(|edge| network.carries_spikes(&network.projections[edge.projection]))
-                .collect(),
-            cost_model: OnceLock::new(),
-        }
+        Self { network, edges: edges.collect(), cost_model: OnceLock::new() }
+    }
+
+    pub fn spike_edges(&self) -> impl Iterator<Item = &Edge> {
+        self.edges.iter().filter(|edge| !edge.carries_values)
+    }
+
+    pub fn value_edges(&self) -> impl Iterator<Item = &Edge> {
+        self.edges.iter().filter(|edge| edge.carries_values)
     }
 
     pub fn cost_model(&self) -> &CostModel {
@@ -80,7 +91,7 @@ impl<'a> PopulationGraph<'a> {
     /// For each population, the synaptic events that reach one of its neurons in a step.
     pub fn events_each(&self, rates_hz: &[f64]) -> Vec<f64> {
         let mut events = vec![0.0; self.populations()];
-        for Edge { source, target, synapses, .. } in &self.edges {
+        for Edge { source, target, synapses, .. } in self.spike_edges() {
             events[*target] +=
                 rates_hz[*source] * self.network.dt_ms / 1e3 * synapses / f64::from(self.size(*target));
         }
@@ -120,10 +131,10 @@ impl<'a> PopulationGraph<'a> {
         least
     }
 
-    /// For each population that feeds one of `targets`, its edge there with the least lookahead.
+    /// For each population whose spikes reach one of `targets`, its edge there with the least lookahead.
     pub fn tightest_into(&self, targets: &PopulationSet) -> Vec<Edge> {
         let mut tightest: Vec<Option<Edge>> = vec![None; self.populations()];
-        for edge in self.edges.iter().filter(|edge| targets.contains(edge.target)) {
+        for edge in self.spike_edges().filter(|edge| targets.contains(edge.target)) {
             if tightest[edge.source].is_none_or(|best| edge.lookahead < best.lookahead) {
                 tightest[edge.source] = Some(*edge);
             }

@@ -45,7 +45,7 @@ pub use memory::{Memory, Unlimited};
 pub use neurons::{has_neuron, neurons_among, neurons_without};
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};
 pub use plan::{Plan, Summary};
-pub use routes::{ChannelId, Inbound, Outbound, Routes};
+pub use routes::{ChannelId, Inbound, Outbound, Routes, ValueRoute};
 pub use transfer::Transfer;
 
 /// A process of the run. Ranks are numbered machine after machine.

@@ -7,6 +7,11 @@ pub trait Memory {
     /// Whether one `machine` of the `plan` can hold the neurons of its ranks. One that has none always can.
     fn holds(&self, plan: &Plan, machine: usize) -> bool;
 
+    /// The machines that cannot.
+    fn overfull(&self, plan: &Plan) -> Vec<usize> {
+        (0..plan.machines().len()).filter(|&machine| !self.holds(plan, machine)).collect()
+    }
+
     /// Says what is lacking, unless all machines can.
     fn check(&self, plan: &Plan) -> Result<(), String>;
 

@@ -9,7 +9,7 @@ use ranvier_model::{Network, Step, rates_after_hz, stimulus_changes};
 const SHORTEST_PHASE_MS: f64 = 50.0;
 
 /// No more phases than this are looked at together.
-const MOST_PHASES: usize = 8;
+pub(crate) const MOST_PHASES: usize = 8;
 
 /// Some steps in which the populations fire at steady rates.
 #[derive(Clone)]

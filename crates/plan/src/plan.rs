@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ranvier_model::{Network, NeuronId};
+use ranvier_model::{Network, NeuronId, PopulationRange};
 use serde::{Deserialize, Serialize};
 
+use crate::cost::foreign_values;
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
+use crate::machine::{hosts, rank_ranges};
 use crate::placement::{Layout, Line, Ownership, Segment, grouping};
 use crate::routes::Scheme;
 use crate::search::{Moving, Search};
@@ -49,6 +51,9 @@ pub struct Summary {
     pub working_ranks: u32,
     /// By all ranks together. Fewer are sent where channels to one peer share a frame.
     pub messages_per_step: f64,
+    /// About how many values of coupled neurons all ranks together receive in a step.
+    #[serde(default)]
+    pub values_per_step: f64,
     /// The busiest rank's forecast computing time over the mean.
     pub imbalance: f64,
     /// A rough forecast, without commits.
@@ -100,8 +105,7 @@ impl Plan {
             Ok(layout) => return plan(layout),
             Err(layout) => plan(layout),
         };
-        let overfull =
-            Vec::from_iter((0..too_large.machines.len()).filter(|&it| !memory.holds(&too_large, it)));
+        let overfull = memory.overfull(&too_large);
         // Another way of sharing can help only if some machine has memory to spare.
         if overfull.len() == too_large.machines.len() {
             return too_large;
@@ -168,10 +172,20 @@ impl Plan {
         host.expect("the rank is in the plan")
     }
 
+    /// The same for each rank.
+    pub fn hosts(&self) -> Vec<usize> {
+        hosts(&self.machines)
+    }
+
     /// The ranks that a machine runs.
     pub fn ranks_of(&self, machine: usize) -> Range<Rank> {
         let first = self.machines[..machine].iter().map(|machine| machine.ranks).sum();
         first..first + self.machines[machine].ranks
+    }
+
+    /// The same for each machine.
+    pub fn ranks_of_each(&self) -> Vec<Range<Rank>> {
+        rank_ranges(&self.machines)
     }
 
     /// For each machine, whether it owns any neurons. One that does not stands by, and nobody waits for it.
@@ -229,9 +243,16 @@ impl Plan {
         owned
     }
 
+    /// The same for each rank, in a single pass over the plan.
+    pub fn owned_by_each(&self, network: &Network) -> Vec<Vec<Range<NeuronId>>> {
+        let mut owned = vec![Vec::new(); self.ranks() as usize];
+        self.pieces(network).into_iter().for_each(|(neurons, rank)| owned[rank as usize].push(neurons));
+        owned
+    }
+
     /// The most that any machine has of something, of which one neuron of `each` population has so much.
     pub fn largest_share(&self, network: &Network, each: &[f64]) -> f64 {
-        let (hosts, mut sums) = (crate::machine::hosts(&self.machines), vec![0.0; self.machines.len()]);
+        let (hosts, mut sums) = (self.hosts(), vec![0.0; self.machines.len()]);
         for (neurons, rank) in self.pieces(network) {
             sums[hosts[rank as usize]] += neurons.len() as f64 * each[network.population_of(neurons.start)];
         }
@@ -241,6 +262,15 @@ impl Plan {
     /// The channels of `rank`.
     pub fn routes(&self, network: &Network, rank: Rank) -> Routes {
         self.scheme.routes(&PopulationGraph::new(network), &self.ownership(network), &self.machines, rank)
+    }
+
+    /// About how many values of coupled neurons a `rank` receives in a step.
+    pub fn received_values(&self, network: &Network, rank: Rank) -> f64 {
+        if !network.is_coupled() {
+            return 0.0;
+        }
+        let pieces = self.owned(network, rank).into_iter().map(|it| (network.population_of(it.start), it));
+        received_values(&PopulationGraph::new(network), pieces)
     }
 
     /// What was chosen, and what to expect of it.
@@ -261,6 +291,8 @@ impl Plan {
             working_machines: self.working_machine_count(),
             working_ranks: working_ranks as u32,
             messages_per_step: scheme.messages_per_step(&graph, &ownership, machines),
+            values_per_step: (ownership.working_ranks().into_iter())
+                .fold(0.0, |sum, rank| sum + received_values(&graph, ownership.pieces(rank))),
             imbalance: (greatest(ranks_s.into_iter()) / mean_s).max(1.0),
             wall_s_per_bio_s: forecaster.step_s(layout) * 1000.0 / network.dt_ms,
         }
@@ -284,4 +316,14 @@ impl Plan {
     pub(crate) fn ownership(&self, network: &Network) -> Ownership {
         Ownership::new(network, &self.layout)
     }
+}
+
+/// About how many values the owner of some `pieces` receives in a step.
+fn received_values(graph: &PopulationGraph, pieces: impl Iterator<Item = PopulationRange>) -> f64 {
+    let mut shares = vec![0.0; graph.populations()];
+    for (population, neurons) in pieces {
+        shares[population] += neurons.len() as f64 / f64::from(graph.size(population));
+    }
+    let edges = graph.value_edges().map(|edge| (edge, shares[edge.target]));
+    foreign_values(graph.network, edges, |population| shares[population].min(1.0))
 }

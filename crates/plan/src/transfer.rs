@@ -49,12 +49,19 @@ impl Plan {
             Machine { speed, extra_latency_s, delays, probation_s, quiet_s, ..machine }
         };
         let machines = Vec::from_iter(members.iter().map(known));
-        let new_place = |old| members.iter().position(|&(_, place)| place == Some(old));
-        let ranks =
-            renumber(&self.machines, &machines, &Vec::from_iter((0..self.machines.len()).map(new_place)));
+        let ranks = renumber(&self.machines, &machines, &self.places_among(members));
         let held =
             self.layout.segments().filter_map(|it| Some(Segment { rank: ranks[it.rank as usize]?, ..it }));
         (machines, held.collect())
+    }
+
+    /// For each of its machines, the index of the one among the `members` that has its place.
+    pub(crate) fn places_among(&self, members: &[(Machine, Option<usize>)]) -> Vec<Option<usize>> {
+        let mut places = vec![None; self.machines.len()];
+        for (new, &(_, old)) in members.iter().enumerate().rev() {
+            old.into_iter().for_each(|old| places[old] = Some(new));
+        }
+        places
     }
 }
 

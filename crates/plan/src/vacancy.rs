@@ -59,8 +59,8 @@ impl Plan {
 
     /// Its vacancies, and one for each working machine that has no place among the `members`.
     pub(crate) fn vacancies_among(&self, members: &[(Machine, Option<usize>)]) -> Vec<Vacancy> {
-        let lost =
-            (0..self.machines.len()).filter(|&old| members.iter().all(|&(_, place)| place != Some(old)));
+        let places = self.places_among(members);
+        let lost = (0..places.len()).filter(|&old| places[old].is_none());
         let new = lost.map(|lost| {
             let ranks = self.ranks_of(lost);
             let segments = self.layout.segments().filter(|it| ranks.contains(&it.rank));

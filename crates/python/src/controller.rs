@@ -13,7 +13,7 @@ use ranvier_run::{self as run, ControlError, ControllerOptions, Invitation, Scri
 use serde::de::DeserializeOwned;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::edits::{Answer, Edit, Query};
+use crate::edits::{Answer, Edit, Query, SynapseCounts, Synapses, choice};
 use crate::error::{PythonError, Result};
 use crate::waiting::interruption;
 
@@ -145,6 +145,20 @@ impl Controller {
         Ok(())
     }
 
+    /// The counts of the synapses in an `answer` that it has just given.
+    fn count_synapses(&self, py: Python, answer: &Answer) -> Result<SynapseCounts> {
+        self.with(py, |controller, _| Ok(SynapseCounts(controller.network().count_synapses(answer.listed()))))
+    }
+
+    /// With the seed, this decides the counts of these `synapses`. `None` if more does.
+    fn wiring_digest(&self, py: Python, synapses: Synapses) -> Result<Option<String>> {
+        let synapses = choice(synapses);
+        self.with(py, |controller, _| {
+            controller.network().check_query(&ranvier_model::Query::Weights(synapses.clone()))?;
+            Ok(controller.network().wiring_digest(&synapses)?.map(|it| it.to_string()))
+        })
+    }
+
     fn with_known_ranges(&self, py: Python, edit: &Edit) -> Result<Option<Edit>> {
         self.with(py, |controller, _| Ok(controller.with_known_ranges(&edit.0)?.map(Edit)))
     }
@@ -176,6 +190,13 @@ impl Controller {
     fn commit(&self, py: Python, script: Py<PyAny>) -> Result<Option<String>> {
         let run = self.call(py, script, async |controller, script| controller.commit(script).await)?;
         Ok(run.map(|run| run.to_string()))
+    }
+
+    fn begin_commit(&self, py: Python) -> Result<()> {
+        self.with(py, |controller, runtime| {
+            runtime.block_on(controller.begin_commit());
+            Ok(())
+        })
     }
 
     fn close(&self, py: Python, script: Py<PyAny>) -> Result<()> {

@@ -13,7 +13,7 @@ use crate::ranges::{NeuronRanges, ranges};
 type Neurons<'py> = Option<PyReadonlyArray1<'py, u32>>;
 
 /// The numbers of projections, the sources and the targets. What is `None` leaves out none.
-type Synapses = (Option<Vec<usize>>, Option<NeuronRanges>, Option<NeuronRanges>, Option<String>);
+pub type Synapses = (Option<Vec<usize>>, Option<NeuronRanges>, Option<NeuronRanges>, Option<String>);
 
 /// The value of a parameter or a variable.
 #[derive(FromPyObject)]
@@ -68,16 +68,43 @@ impl Edit {
         })
     }
 
-    /// Gives the `present` synapses, which a query has listed, these `weights` in that order.
+    /// Gives synapses that have these `counts` some `weights`, in the order in which a query lists them.
     #[staticmethod]
-    fn list_weights(synapses: Synapses, present: &Answer, weights: PyReadonlyArray1<f64>) -> PyResult<Self> {
-        let (present, weights) = (present.listed(), weights.as_array());
-        if present.len() != weights.len() {
+    fn list_weights(
+        synapses: Synapses,
+        counts: &SynapseCounts,
+        weights: PyReadonlyArray1<f64>,
+    ) -> PyResult<Self> {
+        if counts.total() != weights.as_array().len() {
             return Err(value_error("there must be a weight for each synapse"));
         }
-        let list =
-            present.iter().zip(weights).map(|(&(number, it), &weight)| (number, Synapse { weight, ..it }));
-        Ok(Self(model::Edit::ListWeights { synapses: choice(synapses), list: list.collect() }))
+        let (synapses, counts, weights) = (choice(synapses), counts.0.clone(), copied(weights));
+        Ok(Self(model::Edit::ArrayWeights { synapses, counts, weights }))
+    }
+
+    /// Gives each of these `weights` to the synapse at its one of the `places` of its one of the `targets`.
+    #[staticmethod]
+    fn single_weights(
+        synapses: Synapses,
+        targets: PyReadonlyArray1<u32>,
+        places: PyReadonlyArray1<u32>,
+        weights: PyReadonlyArray1<f64>,
+    ) -> Self {
+        let each = copied(targets).into_iter().zip(copied(places)).zip(copied(weights));
+        let weights = each.map(|((target, place), weight)| model::SingleWeight { target, place, weight });
+        Self(model::Edit::SingleWeights { synapses: choice(synapses), weights: weights.collect() })
+    }
+}
+
+/// How many synapses of a choice each of its targets has.
+#[pyclass(frozen, module = "ranvier._native")]
+pub struct SynapseCounts(pub Vec<model::SynapseCount>);
+
+#[pymethods]
+impl SynapseCounts {
+    #[getter]
+    fn total(&self) -> usize {
+        self.0.iter().map(|it| it.synapses as usize).sum()
     }
 }
 
@@ -101,7 +128,7 @@ impl Query {
 pub struct Answer(pub model::Answer);
 
 impl Answer {
-    fn listed(&self) -> &[(u32, Synapse)] {
+    pub fn listed(&self) -> &[(u32, Synapse)] {
         match &self.0 {
             model::Answer::Weights(synapses) => synapses,
             model::Answer::Values(_) | model::Answer::Ranges(_) => &[],
@@ -150,6 +177,6 @@ fn copied<T: numpy::Element + Copy>(array: PyReadonlyArray1<T>) -> Vec<T> {
     array.as_array().to_vec()
 }
 
-fn choice((projections, sources, targets, variable): Synapses) -> SynapseChoice {
+pub fn choice((projections, sources, targets, variable): Synapses) -> SynapseChoice {
     SynapseChoice { projections, sources: sources.map(ranges), targets: targets.map(ranges), variable }
 }

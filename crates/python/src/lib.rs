@@ -35,7 +35,7 @@ mod native {
     #[pymodule_export]
     use crate::controller::Controller;
     #[pymodule_export]
-    use crate::edits::{Answer, Edit, Query, values_at_start};
+    use crate::edits::{Answer, Edit, Query, SynapseCounts, values_at_start};
     #[pymodule_export]
     use crate::error::LaunchFailed;
     #[pymodule_export]
@@ -44,8 +44,8 @@ mod native {
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
-        check, check_launch, delay_steps, held_unit, ignored_keys, load, neuron_models, neuron_values,
-        overridden, projections, recordables, scaled, suggest, synapse_models, synapses, text,
+        check, check_launch, delay_steps, held_unit, ignored_keys, load, neuron_definition, neuron_models,
+        neuron_values, overridden, projections, recordables, scaled, suggest, synapse_models, synapses, text,
     };
     #[pymodule_export]
     use crate::portable::portable;

@@ -11,7 +11,7 @@ use crate::error::{PythonError, Result};
 use crate::model::value_error;
 use crate::waiting::wait;
 
-/// Writes a list, and gives its summary.
+/// Writes a list with further columns of `values`, and gives its summary.
 #[pyfunction]
 pub fn write_list(
     py: Python,
@@ -20,14 +20,18 @@ pub fn write_list(
     target: PyReadonlyArray1<u32>,
     weight: Option<PyReadonlyArray1<f64>>,
     delay_ms: Option<PyReadonlyArray1<f64>>,
+    values: Vec<(String, PyReadonlyArray1<f64>)>,
 ) -> PyResult<String> {
+    let values = values.iter().map(|(name, column)| Ok((name.as_str(), column.as_slice()?)));
+    let values = values.collect::<PyResult<Vec<_>>>()?;
     let columns = ListColumns {
         source: source.as_slice()?,
         target: target.as_slice()?,
         weight: weight.as_ref().map(|column| column.as_slice()).transpose()?,
         delay_ms: delay_ms.as_ref().map(|column| column.as_slice()).transpose()?,
     };
-    let summary = py.detach(|| columns.write(&path).and_then(|()| ListSummary::scan(&path)));
+    let summary =
+        py.detach(|| columns.write_with_values(&values, &path).and_then(|()| ListSummary::scan(&path)));
     serde_json::to_string(&summary.map_err(PythonError::from)?).map_err(value_error)
 }
 

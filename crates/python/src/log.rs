@@ -13,15 +13,14 @@ use ranvier_model::{Digest, NeuronId, Population, Sample, Spike, Step, Trace};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{LfpProxy, NeuronGroup, SignalQuery, Statistics};
 use ranvier_store::{
-    Alike, Commit, ExpectedRun, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId,
-    Store,
+    Alike, ExpectedRun, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store, WindowOutput,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
 
 use crate::error::{PythonError, Result};
 use crate::ranges::{NeuronRanges, ranges};
-use crate::records::{EpochInfo, HeaderInfo, PhaseTotals, WindowInfo};
+use crate::records::{HeaderInfo, History, PhaseTotals, WindowInfo};
 use crate::waiting::wait;
 use crate::weights::ChosenWeights;
 
@@ -39,9 +38,9 @@ pub struct Log {
     directory: Option<Store>,
     pub(crate) identity: RunId,
     summary: Mutex<LogSummary>,
-    /// The commits that the last call of `windows` returned. Their spikes are often read next, one window at a time.
-    windows: Mutex<Arc<[Commit]>>,
-    /// All of the log, once a question about the whole run has needed it.
+    /// The windows that the last call of `windows` returned. Their spikes are often read next, one window at a time.
+    windows: Mutex<Arc<[WindowOutput]>>,
+    /// The models and the epochs, once a question about the whole run has needed them.
     history: Mutex<Option<History>>,
 }
 
@@ -171,15 +170,14 @@ impl Log {
     /// gives only the last before each whole model, the end of each stage, and the step `end`.
     fn models(&self, py: Python, end: Step) -> Result<Vec<(Step, String)>> {
         let mut models: BTreeMap<Step, String> = self.ask_history(py, |history| {
-            let changes = history.changes().iter().map(|change| (change.step, &change.model));
-            let first = (history.header().start(), &history.header().model);
+            let changes = history.models.changes().iter().map(|change| (change.step, &change.model));
+            let first = (history.models.header().start(), &history.models.header().model);
             [first].into_iter().chain(changes).map(|(step, model)| (step, model.to_string())).collect()
         })?;
         models.retain(|&step, _| step < end);
         let log = self.summary(py);
-        let mut ends: BTreeSet<Step> = self.ask_history(py, |history| {
-            history.epochs().iter().filter(|it| !it.members.is_empty()).map(|it| it.until.min(end)).collect()
-        })?;
+        let mut ends: BTreeSet<Step> =
+            self.ask_history(py, |history| history.stage_ends.iter().map(|&until| until.min(end)).collect())?;
         ends.extend(models.keys().copied().skip(1).chain([end]));
         for end in ends.into_iter().filter(|_| log.edits().is_some()) {
             let edited = wait(py, async || Ok(self.store()?.model_in_force(&log, end).await?))?;
@@ -254,23 +252,23 @@ impl Log {
     }
 
     fn epochs<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        let records = |history: &History| history.epochs().iter().map(|it| Ok(EpochInfo::of(it)?)).collect();
-        plain(py, &self.ask_history::<Result<Vec<_>>>(py, records)??)
+        let epochs = |history: &History| history.epochs.iter().cloned().collect();
+        plain(py, &self.ask_history::<std::result::Result<Vec<_>, _>>(py, epochs)??)
     }
 
     /// The windows that overlap the steps `(after, through]`.
     fn windows<'py>(&self, py: Python<'py>, after: Step, through: Step) -> Result<Bound<'py, PyAny>> {
         let log = self.summary(py);
-        let commits = wait(py, async || {
-            let commits: Arc<[_]> = self.store()?.commits(&log, after..through).await?.into();
-            *self.windows.lock().await = commits.clone();
-            Ok(commits)
-        })?;
-        plain(py, &commits.iter().map(WindowInfo::of).collect::<Vec<_>>())
+        let commits = wait(py, async || Ok(self.store()?.commits(&log, after..through).await?))?;
+        let infos = plain(py, &commits.iter().map(WindowInfo::of).collect::<Vec<_>>());
+        let windows = commits.into_iter().map(WindowOutput::from).collect();
+        py.detach(|| *self.windows.blocking_lock() = windows);
+        infos
     }
 
     fn phases<'py>(&self, py: Python<'py>, epoch: u64) -> Result<Bound<'py, PyAny>> {
-        plain(py, &self.ask_history(py, |history| PhaseTotals::of(history, epoch))??)
+        let log = self.summary(py);
+        plain(py, &wait(py, async || Ok(PhaseTotals::of(&self.store()?, &log, epoch).await?))?)
     }
 
     /// The statistics of some groups of neurons in the steps `(after, through]`.
@@ -396,19 +394,19 @@ impl Log {
         wait(py, async || Ok(self.store()?.as_recorded(&log, span.clone(), alike).await?))
     }
 
-    fn summary(&self, py: Python) -> LogSummary {
+    pub fn summary(&self, py: Python) -> LogSummary {
         // Release the GIL while waiting, since the thread that holds the lock may need it.
         py.detach(|| self.summary.blocking_lock().clone())
     }
 
     /// Answers a question about the whole run. The first one reads all of the log.
-    pub fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
+    fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
         let summary = self.summary(py);
         wait(py, async || {
             let mut kept = self.history.lock().await;
             // It is put back only once its new records are known to be of this log.
             let mut history = kept.take().unwrap_or_else(|| History::new(summary.header().clone()));
-            if history.records() < summary.records() {
+            if history.models.records() < summary.records() {
                 let store = self.store()?;
                 store.read_through(&mut history, summary.records()).await?;
                 store.confirm_bookmark(self.identity, summary.bookmark()).await?;
@@ -431,7 +429,7 @@ impl Log {
         let log = self.summary(py);
         wait(py, async || {
             let windows = self.windows.lock().await.clone();
-            let mut reader = choose(self.store()?.read(log, &query)).with_commits(&windows);
+            let mut reader = choose(self.store()?.read(log, &query)).with_windows(&windows);
             while let Some(batch) = reader.next_batch().await? {
                 batch.events.into_iter().for_each(&mut keep);
                 // Decoding never yields by itself, so Ctrl-C would go unnoticed.

@@ -80,6 +80,12 @@ pub fn neuron_models() -> String {
     serde_json::Value::from(catalog::neuron_models()).to_string()
 }
 
+/// [`catalog::neuron_definition`] as JSON.
+#[pyfunction]
+pub fn neuron_definition(name: &str) -> String {
+    catalog::neuron_definition(name).unwrap_or_default().to_string()
+}
+
 /// [`catalog::synapse_models`] as JSON.
 #[pyfunction]
 pub fn synapse_models() -> String {
@@ -167,7 +173,7 @@ pub fn synapses<'py>(
         let mut network = if was_run { model.check_for_reading()? } else { model.check()? };
         numerics.into_iter().for_each(|numerics| ranvier_wiring::wire_as_in(numerics, &mut network));
         ranvier_run::Connectivity::check(&network, was_run).map_err(ranvier_run::Error::from)?;
-        let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| network.time_ms(it)).collect();
+        let delays_ms = network.delays_ms();
         let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();
         for piece in targets.into_iter().flat_map(pieces) {
             check_signals()?;

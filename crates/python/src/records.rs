@@ -1,8 +1,13 @@
 //! What Python is told of the log's records. The store's own types stay free to change.
 
+use std::collections::BTreeSet;
+
 use ranvier_epoch::{Epoch, Timing};
 use ranvier_model::Step;
-use ranvier_store::{Commit, History, PopulationInfo, RunHeader, StoreError};
+use ranvier_store::{
+    Commit, LogFold, LogSummary, LogViolation, ModelHistory, PopulationInfo, Record, RunHeader, Store,
+    StoreError,
+};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -36,7 +41,41 @@ impl<'a> HeaderInfo<'a> {
     }
 }
 
-#[derive(Serialize)]
+/// The models and the epochs of a run, without its plans and its windows.
+pub struct History {
+    pub models: ModelHistory,
+    /// An epoch that cannot be understood fails only the question about epochs.
+    pub epochs: Vec<Result<EpochInfo, StoreError>>,
+    /// The steps to which epochs with members were to go.
+    pub stage_ends: BTreeSet<Step>,
+}
+
+impl History {
+    pub fn new(header: RunHeader) -> Self {
+        Self { models: ModelHistory::new(header), epochs: Vec::new(), stage_ends: BTreeSet::new() }
+    }
+}
+
+impl LogFold for History {
+    fn summary(&self) -> &LogSummary {
+        self.models.summary()
+    }
+
+    fn summary_mut(&mut self) -> &mut LogSummary {
+        self.models.summary_mut()
+    }
+
+    fn apply(&mut self, record: Record) -> Result<(), LogViolation> {
+        if let Record::Epoch(epoch) = &record {
+            self.check(&record)?;
+            self.epochs.push(EpochInfo::of(epoch));
+            self.stage_ends.extend((!epoch.members.is_empty()).then_some(epoch.until));
+        }
+        self.models.apply(record)
+    }
+}
+
+#[derive(Clone, Serialize)]
 pub struct EpochInfo {
     number: u64,
     start: Step,
@@ -50,7 +89,7 @@ pub struct EpochInfo {
 }
 
 impl EpochInfo {
-    pub fn of(epoch: &ranvier_store::EpochRecord) -> Result<Self, StoreError> {
+    fn of(epoch: &ranvier_store::EpochRecord) -> Result<Self, StoreError> {
         let epoch = Epoch::of(epoch)?;
         let standing_by = epoch.members.iter().filter(|member| member.stands_by);
         Ok(Self {
@@ -96,24 +135,35 @@ pub struct PhaseTotals {
 }
 
 impl PhaseTotals {
-    pub fn of(history: &History, number: u64) -> Result<Self, StoreError> {
-        let epoch = history.epochs().iter().find(|it| it.number == number).map(Epoch::of).transpose()?;
-        let mut sums =
-            Self { ranks: epoch.iter().flat_map(Epoch::working_ranks).collect(), ..Self::default() };
-        for timing in history.commits().iter().filter(|it| it.computing_epoch() == number).map(Timing::of) {
-            let add = |sums_s: &mut Vec<f64>, times_us: Vec<u64>| {
-                sums_s.resize(sums.ranks.len(), 0.0);
-                for (sum_s, &rank) in sums_s.iter_mut().zip(&sums.ranks) {
-                    *sum_s += times_us.get(rank as usize).map_or(0.0, |&us| us as f64 / 1e6);
-                }
-            };
-            add(&mut sums.build, timing.build_us);
-            add(&mut sums.update, timing.update_us);
-            add(&mut sums.deliver, timing.deliver_us);
-            add(&mut sums.exchange, timing.exchange_us);
-            add(&mut sums.wait, timing.wait_us);
-            add(&mut sums.commit, timing.commit_us);
+    /// Reads only the windows of the epoch with this `number`.
+    pub async fn of(store: &Store, log: &LogSummary, number: u64) -> Result<Self, StoreError> {
+        let Some(epoch) = store.epoch(log, number).await? else { return Ok(Self::default()) };
+        let mut sums = Self { ranks: Epoch::of(&epoch)?.working_ranks().collect(), ..Self::default() };
+        let mut reader = store.read_commits(log, epoch.start..log.committed());
+        while let Some(commits) = reader.next_batch().await? {
+            commits
+                .iter()
+                .filter(|it| it.computing_epoch() == number)
+                .for_each(|it| sums.add(Timing::of(it)));
+            if commits.last().is_some_and(|it| it.computing_epoch() > number) {
+                break;
+            }
         }
         Ok(sums)
+    }
+
+    fn add(&mut self, timing: Timing) {
+        let add = |sums_s: &mut Vec<f64>, times_us: Vec<u64>| {
+            sums_s.resize(self.ranks.len(), 0.0);
+            for (sum_s, &rank) in sums_s.iter_mut().zip(&self.ranks) {
+                *sum_s += times_us.get(rank as usize).map_or(0.0, |&us| us as f64 / 1e6);
+            }
+        };
+        add(&mut self.build, timing.build_us);
+        add(&mut self.update, timing.update_us);
+        add(&mut self.deliver, timing.deliver_us);
+        add(&mut self.exchange, timing.exchange_us);
+        add(&mut self.wait, timing.wait_us);
+        add(&mut self.commit, timing.commit_us);
     }
 }

@@ -86,9 +86,11 @@ impl Replay {
             steps: self.after..self.through,
             interval_ms: self.interval_ms,
         };
-        let history = log.ask_history(py, Clone::clone)?;
+        let summary = log.summary(py);
         wait(py, async || {
-            let mut replay = PartialReplay::open(&log.store()?, &history, request).await?;
+            let store = log.store()?;
+            let mut replay =
+                PartialReplay::open(&store, &store.model_history(&summary).await?, request).await?;
             while let Some(replayed) = replay.next().await? {
                 keep(replayed);
             }

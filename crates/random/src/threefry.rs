@@ -40,6 +40,7 @@ pub enum Purpose {
     EquationNoise = 50,
     Assignment = 64,
     Transmission = 80,
+    SynapsePass = 96,
 }
 
 /// What Threefry asks of a number, or of a row of numbers.

@@ -4,17 +4,12 @@ use std::ops::Range;
 
 use ranvier_export::Selection;
 use ranvier_model::Step;
-use ranvier_store::{Commit, StoreError};
+use ranvier_store::StoreError;
 
 /// No figure decodes more spikes than about this, unless a single step holds more.
 pub const MOST_SPIKES_READ: u64 = 20_000_000;
 /// The variables may read so many samples between them, and so may the weights.
 pub const MOST_SAMPLES_READ: f64 = 10_000_000.0;
-
-/// The spikes that reading one of the selection's windows decodes.
-pub fn spikes_to_read(selection: &Selection, commit: &Commit) -> u64 {
-    selection.recorded().map(|(index, _)| commit.activity.counts[index]).sum()
-}
 
 /// The longest end of the selection that begins no sooner than `earliest` and has about `most` spikes at most. Also
 /// gives about how many it has.
@@ -26,13 +21,16 @@ pub async fn affordable_end(
     let end = selection.span().end;
     let neurons = Vec::from_iter(selection.recorded().map(|(_, population)| population.neurons.clone()));
     let (mut start, mut spikes) = (end, 0.0);
-    for (commit, common) in selection.windows().rev().take_while(|(_, common)| earliest < common.end) {
-        let all = spikes_to_read(selection, commit) as f64;
-        if common == (commit.start..commit.end()) && earliest <= commit.start && spikes + all <= most as f64 {
+    for (window, common) in selection.windows().rev().take_while(|(_, common)| earliest < common.end) {
+        let all = window.spikes as f64;
+        if common == window.steps && earliest <= common.start && spikes + all <= most as f64 {
             (start, spikes) = (common.start, spikes + all);
             continue;
         }
-        let spread = selection.store().spike_spread(commit, &neurons).await?;
+        let mut parts = None;
+        selection.visit_windows(common.clone(), |window, _| parts = Some(window.spikes.clone())).await?;
+        let Some(parts) = parts else { break };
+        let spread = selection.store().spike_spread(&parts, &neurons).await?;
         let after = |step: Step| all * spread.share_of(step..common.end);
         // The last step is read however many spikes it has.
         let (mut first, mut last) = (common.start.max(earliest), common.end.min(end - 1));

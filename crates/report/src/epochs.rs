@@ -1,29 +1,16 @@
 //! The run's epochs on a wall-clock time line: who computed, why that changed, and what it cost.
 
-use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
 
 use ranvier_epoch::{Epoch, Member, Timing};
-use ranvier_export::Selection;
-use ranvier_model::Step;
-use ranvier_store::{Commit, History};
+use ranvier_model::{Step, TimeGrid};
 use serde::Serialize;
 
-const MOST_EPOCHS_IN_DETAIL: usize = 6;
 const MOST_ROWS: usize = 200;
 const MOST_POINTS: usize = 2000;
 
 /// The time line shows no more of a wait for the next epoch: a run may be extended weeks later.
 const LONGEST_IDLE_MS: u64 = 120_000;
-
-/// The timings of an epoch's windows, decoded one at a time.
-type Timings<'a> = Box<dyn Iterator<Item = Timing> + 'a>;
-
-/// An epoch that had members, with its commits.
-pub struct EpochSpan<'a> {
-    pub epoch: &'a Epoch,
-    pub commits: &'a [Commit],
-    cause: EpochCause,
-}
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,53 +21,18 @@ enum EpochCause {
     Replanning,
 }
 
-impl<'a> EpochSpan<'a> {
-    pub fn all(epochs: &'a [Epoch], history: &'a History) -> Vec<Self> {
-        let mut spans = Vec::<Self>::new();
-        for epoch in epochs.iter().filter(|epoch| !epoch.members.is_empty()) {
-            let stays = |old: &Member| {
-                epoch
-                    .members
-                    .iter()
-                    .any(|new| (new.process.id, new.restarts) == (old.process.id, old.restarts))
-            };
-            let cause = match spans.last() {
-                None => EpochCause::Launch,
-                Some(last) if epoch.start >= last.epoch.until => EpochCause::Extension,
-                // An epoch in between means that the leader was lost.
-                Some(last) if last.epoch.number + 1 == epoch.number && last.epoch.workers().all(stays) => {
-                    EpochCause::Replanning
-                }
-                Some(_) => EpochCause::Recovery,
-            };
-            let first_of =
-                |epoch| history.commits().partition_point(|commit| commit.computing_epoch() < epoch);
-            let commits = &history.commits()[first_of(epoch.number)..first_of(epoch.number + 1)];
-            spans.push(Self { epoch, commits, cause });
+impl EpochCause {
+    /// That of an `epoch` which follows the `last` one with members.
+    fn of(epoch: &Epoch, last: Option<&Epoch>) -> Self {
+        let members = BTreeSet::from_iter(epoch.members.iter().map(|it| (it.process.id, it.restarts)));
+        let stays = |old: &Member| members.contains(&(old.process.id, old.restarts));
+        match last {
+            None => Self::Launch,
+            Some(last) if epoch.start >= last.until => Self::Extension,
+            // An epoch in between means that the leader was lost.
+            Some(last) if last.number + 1 == epoch.number && last.workers().all(stays) => Self::Replanning,
+            Some(_) => Self::Recovery,
         }
-        spans
-    }
-
-    /// Describes the few epochs that simulated the most steps, in their order. `describe` is also told whether an epoch
-    /// is the longest of all.
-    pub fn describe_longest<'s, T>(
-        spans: &'s [Self],
-        describe: impl Fn(&'s Epoch, Timings<'s>, bool) -> T,
-    ) -> Vec<T> {
-        let mut spans: Vec<_> = spans.iter().filter(|span| !span.commits.is_empty()).collect();
-        spans.sort_by_key(|span| Reverse(span.end() - span.epoch.start));
-        let longest = spans.into_iter().take(MOST_EPOCHS_IN_DETAIL).enumerate();
-        let mut longest: Vec<_> = longest.map(|(place, span)| (span, place == 0)).collect();
-        longest.sort_by_key(|(span, _)| span.epoch.number);
-        let timings = |span: &'s Self| Box::new(span.commits.iter().map(Timing::of));
-        longest
-            .into_iter()
-            .map(|(span, is_longest)| describe(span.epoch, timings(span), is_longest))
-            .collect()
-    }
-
-    fn end(&self) -> Step {
-        self.commits.last().map_or(self.epoch.start, Commit::end)
     }
 }
 
@@ -89,11 +41,15 @@ pub struct Epochs {
     count: usize,
     recoveries: usize,
     /// A row for each epoch, or for the latest ones if there are too many.
-    rows: Vec<EpochRow>,
+    rows: VecDeque<EpochRow>,
     /// Seconds on the time line, and the time that was then committed.
-    progress: Vec<(f64, f64)>,
-    /// Whether waits were left out of the time line.
-    shortened: bool,
+    progress: ThinnedPoints,
+    #[serde(flatten)]
+    line: TimeLine,
+    #[serde(skip)]
+    last_commit_ms: Option<u64>,
+    #[serde(skip)]
+    grid: TimeGrid,
 }
 
 #[derive(Serialize)]
@@ -117,54 +73,88 @@ struct EpochRow {
 }
 
 impl Epochs {
-    pub fn of(spans: &[EpochSpan], selection: &Selection) -> Self {
-        let (mut rows, mut progress, mut line) = (Vec::new(), Vec::new(), TimeLine::default());
-        let mut last_commit_ms = None;
-        for span @ &EpochSpan { epoch, commits, cause } in spans {
-            let idle_from_s = line.seconds();
-            let began_s = line.advance(epoch.metadata.unix_ms, LONGEST_IDLE_MS);
-            let first = commits.first().map(Timing::of);
-            let build_s = first.as_ref().map(Timing::build_s);
-            let gap_ms = first.zip(last_commit_ms).map(|(first, last)| first.unix_ms.saturating_sub(last));
-            let capacities = epoch.workers().map(|member| &member.capacity);
-            rows.push(EpochRow {
-                number: epoch.number,
-                cause,
-                reason: epoch.metadata.reason.clone(),
-                unix_ms: epoch.metadata.unix_ms,
-                from_ms: selection.ms(epoch.start),
-                to_ms: selection.ms(span.end()),
-                machines: epoch.workers().count(),
-                standing_by: epoch.members.len() - epoch.workers().count(),
-                ranks: epoch.working_ranks().count(),
-                threads: capacities.map(|it| u64::from(it.ranks) * u64::from(it.threads)).sum(),
-                build_s,
-                gap_s: gap_ms.map(|ms| ms as f64 / 1e3),
-                idle_s: [idle_from_s, began_s + build_s.unwrap_or(0.0)],
-            });
-            progress.push((began_s, selection.ms(epoch.start)));
-            for commit in commits {
-                let unix_ms = Timing::of(commit).unix_ms;
-                progress.push((line.advance(unix_ms, u64::MAX), selection.ms(commit.end())));
-                last_commit_ms = Some(unix_ms);
+    pub fn new(grid: TimeGrid) -> Self {
+        let (rows, progress, line) = Default::default();
+        Self { count: 0, recoveries: 0, rows, progress, line, last_commit_ms: None, grid }
+    }
+
+    /// Adds an `epoch` with members, which follows the `last` such one.
+    pub fn note_epoch(&mut self, epoch: &Epoch, last: Option<&Epoch>) {
+        let (cause, idle_from_s) = (EpochCause::of(epoch, last), self.line.seconds());
+        let (began_s, from_ms) =
+            (self.line.advance(epoch.metadata.unix_ms, LONGEST_IDLE_MS), self.grid.ms(epoch.start));
+        let capacities = epoch.workers().map(|member| &member.capacity);
+        if self.rows.len() == MOST_ROWS {
+            self.rows.pop_front();
+        }
+        self.rows.push_back(EpochRow {
+            number: epoch.number,
+            cause,
+            reason: epoch.metadata.reason.clone(),
+            unix_ms: epoch.metadata.unix_ms,
+            from_ms,
+            to_ms: from_ms,
+            machines: epoch.workers().count(),
+            standing_by: epoch.members.len() - epoch.workers().count(),
+            ranks: epoch.working_ranks().count(),
+            threads: capacities.map(|it| u64::from(it.ranks) * u64::from(it.threads)).sum(),
+            build_s: None,
+            gap_s: None,
+            idle_s: [idle_from_s, began_s],
+        });
+        self.count += 1;
+        self.recoveries += usize::from(cause == EpochCause::Recovery);
+        self.progress.push((began_s, from_ms));
+    }
+
+    /// Adds a window of the latest epoch, with its last step.
+    pub fn note_commit(&mut self, end: Step, timing: &Timing) {
+        let last_commit_ms = self.last_commit_ms.replace(timing.unix_ms);
+        if let Some(row) = self.rows.back_mut() {
+            row.to_ms = self.grid.ms(end);
+            if row.build_s.is_none() {
+                row.build_s = Some(timing.build_s());
+                row.gap_s = last_commit_ms.map(|last_ms| timing.unix_ms.saturating_sub(last_ms) as f64 / 1e3);
+                row.idle_s[1] += timing.build_s();
             }
         }
-        let thinned = progress.chunks(progress.len().div_ceil(MOST_POINTS).max(1)).filter_map(<[_]>::last);
-        Self {
-            count: rows.len(),
-            recoveries: rows.iter().filter(|row| row.cause == EpochCause::Recovery).count(),
-            rows: rows.split_off(rows.len().saturating_sub(MOST_ROWS)),
-            progress: thinned.copied().collect(),
-            shortened: line.shortened,
+        self.progress.push((self.line.advance(timing.unix_ms, u64::MAX), self.grid.ms(end)));
+    }
+}
+
+/// At most [`MOST_POINTS`] of a series, evenly spaced. Each is the last of a stretch of the series, so the very last is there.
+#[derive(Default, Serialize)]
+#[serde(transparent)]
+struct ThinnedPoints {
+    points: Vec<(f64, f64)>,
+    /// How many the series has.
+    #[serde(skip)]
+    count: usize,
+    /// A stretch has two to the power of this many.
+    #[serde(skip)]
+    halvings: u32,
+}
+
+impl ThinnedPoints {
+    fn push(&mut self, point: (f64, f64)) {
+        if self.count == MOST_POINTS << self.halvings {
+            self.points = self.points.iter().copied().skip(1).step_by(2).collect();
+            self.halvings += 1;
         }
+        self.points.truncate(self.count >> self.halvings);
+        self.points.push(point);
+        self.count += 1;
     }
 }
 
 /// Time since the first epoch. It never runs backwards, though two leaders' clocks may disagree.
-#[derive(Default)]
+#[derive(Default, Serialize)]
 struct TimeLine {
+    #[serde(skip)]
     last_unix_ms: Option<u64>,
+    #[serde(skip)]
     elapsed_ms: u64,
+    /// Whether waits were left out.
     shortened: bool,
 }
 
@@ -178,5 +168,18 @@ impl TimeLine {
 
     fn seconds(&self) -> f64 {
         self.elapsed_ms as f64 / 1e3
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_series_is_thinned_evenly_and_keeps_its_last_point() {
+        let mut thinned = ThinnedPoints::default();
+        (1..=9001).for_each(|nth| thinned.push((f64::from(nth), 0.0)));
+        let expected = (8..=9000).step_by(8).chain([9001]).map(f64::from);
+        assert!(thinned.points.iter().map(|point| point.0).eq(expected));
     }
 }

@@ -5,6 +5,7 @@
 
 mod bands;
 mod budget;
+mod course;
 mod epochs;
 mod error;
 mod labels;
@@ -23,9 +24,7 @@ mod waits;
 mod weights;
 mod wiring;
 
-use ranvier_epoch::Epoch;
 use ranvier_export::Selection;
-use ranvier_store::History;
 use serde_json::json;
 
 pub use self::error::ReportError;
@@ -47,17 +46,16 @@ const SCRIPTS: &[&str] = &[
     include_str!("../page/frame.js"),
 ];
 
-/// The page. Its raster, rates and traces are those of the selection, and all else is about the whole `history`.
-pub async fn page(selection: &Selection, history: &History) -> Result<String, ReportError> {
+/// The page. Its raster, rates and traces are those of the selection, and all else is about the whole run.
+pub async fn page(selection: &Selection) -> Result<String, ReportError> {
     let network = selection.network()?;
-    let epochs = history.epochs().iter().map(Epoch::of).collect::<Result<Vec<_>, _>>()?;
-    let spans = epochs::EpochSpan::all(&epochs, history);
-    let provenance = selection.store().provenance(history.run()).await?;
+    let course = course::Course::of(selection.store(), selection.log()).await?;
+    let provenance = selection.store().provenance(selection.log().run()).await?;
     // A page gets passed around, and a command line may hold a token. So it has only what it shows.
     let launch = provenance.launches.first();
     let launch = launch.map(|it| json!({ "user": it.user, "unix_ms": it.unix_ms, "git": it.git }));
     let report = json!({
-        "summary": summary::Overview::of(selection, history, &network),
+        "summary": summary::Overview::of(selection, &course, &network),
         "provenance": { "launch": launch, "note": provenance.note },
         "raster": raster::Raster::of(selection).await?,
         "rates": rates::Rates::of(selection).await?,
@@ -68,10 +66,10 @@ pub async fn page(selection: &Selection, history: &History) -> Result<String, Re
         "weights": weights::WeightFigure::all(selection, &network).await?,
         "wiring": wiring::WiringFigure::of(selection, &network).await?,
         "model": model::Description::of(selection.model(), &network),
-        "is_one_process": epochs.iter().all(|epoch| epoch.ranks() <= 1),
-        "ranks": epochs::EpochSpan::describe_longest(&spans, ranks::Ranks::of),
-        "waits": epochs::EpochSpan::describe_longest(&spans, waits::Waits::of),
-        "epochs": epochs::Epochs::of(&spans, selection),
+        "is_one_process": course.is_one_process,
+        "ranks": course.describe_longest(|it, is_longest| ranks::Ranks::of(&it.epoch, &it.ranks, is_longest)),
+        "waits": course.describe_longest(|it, is_longest| waits::Waits::of(&it.epoch, &it.waits, is_longest)),
+        "epochs": course.epochs,
     });
     Ok(format!(
         include_str!("../page/page.html"),

@@ -31,17 +31,26 @@ struct Bar {
     phases_s: [f64; 5],
 }
 
-impl Ranks {
-    pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
-        let mut times_s = vec![[0.0; 5]; epoch.ranks() as usize];
-        for Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } in timings {
-            for (phase, by_rank) in
-                [update_us, deliver_us, exchange_us, wait_us, commit_us].into_iter().enumerate()
-            {
-                times_s.iter_mut().zip(by_rank).for_each(|(sums, us)| sums[phase] += us as f64 / 1e6);
-            }
-        }
+/// The seconds of each rank in each phase, summed over an epoch's windows.
+pub struct RankTotals(Vec<[f64; 5]>);
 
+impl RankTotals {
+    pub fn new(epoch: &Epoch) -> Self {
+        Self(vec![[0.0; 5]; epoch.ranks() as usize])
+    }
+
+    pub fn add(&mut self, timing: &Timing) {
+        let Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } = timing;
+        for (phase, by_rank) in
+            [update_us, deliver_us, exchange_us, wait_us, commit_us].into_iter().enumerate()
+        {
+            self.0.iter_mut().zip(by_rank).for_each(|(sums, &us)| sums[phase] += us as f64 / 1e6);
+        }
+    }
+}
+
+impl Ranks {
+    pub fn of(epoch: &Epoch, RankTotals(times_s): &RankTotals, longest: bool) -> Self {
         let working: Vec<_> = epoch.working_ranks().map(|rank| rank as usize).collect();
         let busy_s = |&rank: &usize| times_s[rank][0] + times_s[rank][1];
         let neighbours = working.chunks(working.len().div_ceil(MOST_BARS).max(1));

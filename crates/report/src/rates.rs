@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use ranvier_export::Selection;
 use ranvier_model::{Spike, Step};
-use ranvier_store::StoreError;
+use ranvier_store::{StoreError, WindowOutput};
 use serde::Serialize;
 
 use crate::bands::Band;
-use crate::budget::{MOST_SPIKES_READ, spikes_to_read};
+use crate::budget::MOST_SPIKES_READ;
 use crate::labels::rounded;
 
 /// Within these limits, there are as many bins as can be filled: with fewer spikes each, all is shot noise.
@@ -55,19 +55,26 @@ impl Rates {
         let has_areas = selection.populations().any(|(_, population)| population.name.contains('/'));
         let by_area = has_areas && areas.len() > 1;
         let bands = if by_area { areas } else { Band::by_population(selection.populations(), MOST_SERIES) };
-        let to_read: u64 = selection.windows().map(|(commit, _)| spikes_to_read(selection, commit)).sum();
+        let to_read: u64 = selection.windows().map(|(window, _)| window.spikes).sum();
         let from_spikes = to_read <= MOST_SPIKES_READ;
 
-        let mut histogram = Histogram::new(selection, &bands, from_spikes);
+        let mut histogram = Histogram::new(selection, &bands, to_read);
         let mut estimated = false;
-        for (commit, common) in selection.windows() {
-            for (index, _) in
-                selection.populations().filter(|(_, it)| !(from_spikes && it.is_wholly_recorded()))
-            {
-                let each_step = commit.activity.counts[index] as f64 / f64::from(commit.end() - commit.start);
-                histogram.add(index, common.clone(), each_step);
-                estimated |= common != (commit.start..commit.end());
-            }
+        let only_counted =
+            selection.populations().filter(|(_, it)| !(from_spikes && it.is_wholly_recorded()));
+        let only_counted = Vec::from_iter(only_counted.map(|(index, _)| index));
+        if !only_counted.is_empty() {
+            let spread_evenly = |window: &WindowOutput, common: Range<Step>| {
+                for &index in &only_counted {
+                    histogram.add(
+                        index,
+                        common.clone(),
+                        window.counts[index] as f64 / window.steps().len() as f64,
+                    );
+                }
+                estimated |= common != window.steps();
+            };
+            selection.visit_windows(selection.span(), spread_evenly).await?;
         }
         if from_spikes {
             let mut reader = selection.read::<Spike>(selection.span());
@@ -120,11 +127,11 @@ struct Histogram {
 }
 
 impl Histogram {
-    fn new(selection: &Selection, bands: &[Band], from_spikes: bool) -> Self {
-        let (span, log) = (selection.span(), selection.log());
+    /// For a `selection` that has so many recorded `spikes`.
+    fn new(selection: &Selection, bands: &[Band], spikes: u64) -> Self {
+        let (span, log, from_spikes) = (selection.span(), selection.log(), spikes <= MOST_SPIKES_READ);
         let fixed_window = log.epoch().and_then(|epoch| epoch.window_steps).filter(|_| !from_spikes);
         let grain = fixed_window.unwrap_or((1.0 / selection.ms(1)).round().max(1.0) as Step);
-        let spikes: u64 = selection.windows().map(|(commit, _)| spikes_to_read(selection, commit)).sum();
         let bins = (spikes / (SPIKES_A_BIN * bands.len().max(1) as u64)).clamp(BINS.start, BINS.end);
         let width = (span.end - span.start).div_ceil(bins as Step).max(1).next_multiple_of(grain);
         // A short bin at the end is joined to the one before it, so that its noise does not set the scale.

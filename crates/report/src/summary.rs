@@ -1,10 +1,10 @@
 //! The run in a few numbers.
 
-use ranvier_epoch::Timing;
 use ranvier_export::Selection;
 use ranvier_model::{Digest, Network};
-use ranvier_store::History;
 use serde::Serialize;
+
+use crate::course::Course;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -36,42 +36,35 @@ pub struct Overview {
 }
 
 impl Overview {
-    pub fn of(selection: &Selection, history: &History, network: &Network) -> Self {
-        let header = history.header();
+    pub fn of(selection: &Selection, course: &Course, network: &Network) -> Self {
+        let (log, header) = (selection.log(), selection.log().header());
         let expected: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
-        let whole_models = history.changes().iter().map(|change| selection.ms(change.step));
+        let whole_models = course.changes.iter().map(|&step| selection.ms(step));
         let mut changes_ms = Vec::from_iter(whole_models.chain(selection.model_changed_at_ms()));
         changes_ms.sort_by(f64::total_cmp);
         changes_ms.dedup();
-        let mut summary = Self {
-            has_edits: history.edits().is_some(),
+        Self {
+            has_edits: log.edits().is_some(),
             model: network.name.clone(),
             seed: header.seed.to_string(),
             trial: header.trial,
             version: header.version.clone(),
             numerics: header.numerics,
-            spike_digest: history.totals().digest,
+            spike_digest: log.totals().digest,
             parent: header.parent.as_ref().map(|parent| parent.location.clone()),
             changes_ms,
             model_from_ms: selection.model_changed_at_ms().unwrap_or(selection.ms(header.start())),
             dt_ms: header.dt_ms,
             start_ms: selection.ms(header.start()),
-            committed_ms: selection.ms(history.committed()),
-            until_ms: ranvier_epoch::asked_end(history).map(|end| selection.ms(end)),
+            committed_ms: selection.ms(log.committed()),
+            until_ms: ranvier_epoch::asked_end(log).map(|end| selection.ms(end)),
             populations: header.populations.len(),
             neurons: header.neuron_count(),
-            synapses: expected as u64,
-            spikes: history.totals().spikes(),
-            wall_s: 0.0,
-            synaptic_events: 0,
-            peak_rss_bytes: 0,
-        };
-        for timing in history.commits().iter().map(Timing::of) {
-            summary.synapses = timing.synapses;
-            summary.wall_s += timing.wall_s();
-            summary.synaptic_events += timing.synaptic_events;
-            summary.peak_rss_bytes = summary.peak_rss_bytes.max(timing.peak_rss_bytes);
+            synapses: course.synapses.unwrap_or(expected as u64),
+            spikes: log.totals().spikes(),
+            wall_s: course.wall_s,
+            synaptic_events: course.synaptic_events,
+            peak_rss_bytes: course.peak_rss_bytes,
         }
-        summary
     }
 }

@@ -1,13 +1,11 @@
 //! Epochs that are too large, or too particular, for a test to get from a real run.
 
-use std::iter;
-
 use ranvier_epoch::{Epoch, Timing};
 use ranvier_store::{EpochRecord, MemberRecord, StoreError};
 use serde_json::{Value, from_value, json};
 
-use crate::ranks::Ranks;
-use crate::waits::Waits;
+use crate::ranks::{RankTotals, Ranks};
+use crate::waits::{WaitTotals, Waits};
 
 /// The machines are called `host0`, `host1` and so on.
 fn epoch(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Epoch {
@@ -51,7 +49,9 @@ fn with_a_slow_machine() -> (Epoch, Timing) {
 #[test]
 fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
     let (epoch, timing) = with_a_slow_machine();
-    let ranks = json!(Ranks::of(&epoch, iter::once(timing), true));
+    let mut totals = RankTotals::new(&epoch);
+    totals.add(&timing);
+    let ranks = json!(Ranks::of(&epoch, &totals, true));
     let bars: Vec<_> = ranks["bars"].as_array().unwrap().iter().map(|bar| &bar["rank"]).collect();
     assert_eq!(bars, [0, 1, 4, 5]);
     assert!((ranks["mean_s"][0].as_f64().unwrap() - 550e-6).abs() < 1e-12);
@@ -59,10 +59,17 @@ fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
     assert_eq!(ranks["standing_by"], json!([2, ["host1", "host3"]]));
 }
 
+/// Of so many `windows` with the same `timing`.
+fn waits_of(epoch: &Epoch, timing: &Timing, windows: usize) -> Value {
+    let mut totals = WaitTotals::new(epoch);
+    (0..windows).for_each(|_| totals.add(timing));
+    json!(Waits::of(epoch, &totals, true))
+}
+
 #[test]
 fn waiting_is_summed_by_machine_and_over_windows() {
     let (epoch, timing) = with_a_slow_machine();
-    let waits = json!(Waits::of(&epoch, iter::repeat_n(timing, 3), true));
+    let waits = waits_of(&epoch, &timing, 3);
     assert_eq!(waits["bands"], json!([["host0", 0], ["host2", 4]]));
     assert_eq!(waits["cells"], json!([[0, 0, 0.4], [0, 1, 0.4], [1, 0, 0.05]]));
     assert_eq!([&waits["wait_share"], &waits["named_share"]], [0.45, 0.9444]);
@@ -90,7 +97,7 @@ fn waits_of_a_thousand_ranks(machines: usize) -> Value {
             .collect(),
         ..Timing::default()
     };
-    json!(Waits::of(&epoch(machines, ranks_each, &[]), iter::once(timing), true))
+    waits_of(&epoch(machines, ranks_each, &[]), &timing, 1)
 }
 
 #[test]

@@ -65,9 +65,7 @@ struct LinkRow {
 }
 
 impl Waits {
-    pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
-        let mut totals = WaitTotals::new(epoch);
-        timings.for_each(|timing| totals.add(&timing));
+    pub fn of(epoch: &Epoch, totals: &WaitTotals, longest: bool) -> Self {
         let (bands, cells) = totals.matrix();
         let mut links = totals.links();
         links.sort_by(|a, b| b.mean_ms.total_cmp(&a.mean_ms));
@@ -89,7 +87,7 @@ impl Waits {
 }
 
 /// Sums over an epoch's windows. Parties are known by their index.
-struct WaitTotals {
+pub struct WaitTotals {
     by_machine: bool,
     /// In the order of their ranks, without the machines that stand by.
     parties: Vec<Party>,
@@ -116,7 +114,7 @@ struct RoundTripTotals {
 }
 
 impl WaitTotals {
-    fn new(epoch: &Epoch) -> Self {
+    pub fn new(epoch: &Epoch) -> Self {
         let party = |name, ranks| Party { name, ranks, ..Party::default() };
         let by_machine = epoch.workers().count() > 1;
         let parties = if by_machine {
@@ -127,7 +125,7 @@ impl WaitTotals {
         Self { by_machine, parties, awaited_us: BTreeMap::new(), round_trips: BTreeMap::new() }
     }
 
-    fn add(&mut self, timing: &Timing) {
+    pub fn add(&mut self, timing: &Timing) {
         let Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, queued_us, .. } = timing;
         for party in &mut self.parties {
             let sum = |times_us: &Vec<u64>| -> u64 {

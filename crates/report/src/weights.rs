@@ -32,7 +32,9 @@ impl WeightFigure {
         let mut all = BTreeMap::<usize, Self>::new();
         let is_selected =
             |index: usize| selection.populations().any(|(at, _)| at == network.projections[index].target);
-        let of_weights = || network.weight_records().filter(|it| it.1.variable == SynapseVariable::Weight);
+        let is_shown =
+            |record: &WeightRecord| record.variable == SynapseVariable::Weight && !record.is_at_spikes;
+        let of_weights = || network.weight_records().filter(|it| is_shown(it.1));
         let recorded = of_weights().map(|(index, ..)| index).filter(|&index| is_selected(index));
         let chosen = Vec::from_iter(BTreeSet::from_iter(recorded).into_iter().take(MOST_PROJECTIONS));
         let records = Vec::from_iter(of_weights().filter(|(index, ..)| chosen.contains(index)));

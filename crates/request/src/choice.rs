@@ -44,6 +44,8 @@ pub struct Recomputation {
     pub store: Store,
     /// The step of the state.
     pub step: Step,
+    /// An earlier state of that run which another store has, and from which this one can be computed.
+    pub earlier: Option<(Store, ranvier_store::Parts)>,
     /// A fork begins at that step, and a changed run shares all the steps before it.
     pub continuation: Continuation,
     /// For the user.
@@ -201,7 +203,13 @@ impl Experiment {
         }
         self.refuse_change(store, log, step).await?;
         let (store, continuation) = (store.of_run(log.run()), Continuation::Change);
-        Ok(Choice::Recompute(Box::new(Recomputation { store, step, continuation, warnings: Vec::new() })))
+        Ok(Choice::Recompute(Box::new(Recomputation {
+            store,
+            step,
+            earlier: None,
+            continuation,
+            warnings: Vec::new(),
+        })))
     }
 
     async fn refuse_change(&self, store: &Store, log: &LogSummary, step: Step) -> Result<(), Error> {
@@ -268,7 +276,8 @@ impl Experiment {
             Some(state) => Choice::Begin { state: Some(Box::new(state)), warnings },
             None => {
                 let (store, continuation) = (parent.store.of_run(log.run()), Continuation::Fork);
-                Choice::Recompute(Box::new(Recomputation { store, step, continuation, warnings }))
+                let earlier = parent.earlier_state(&log, step).await?;
+                Choice::Recompute(Box::new(Recomputation { store, step, earlier, continuation, warnings }))
             }
         })
     }

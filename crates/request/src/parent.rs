@@ -1,9 +1,10 @@
 //! The run from which a fork starts: which of its times is meant, and where the state of that time is.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use ranvier_model::{Digest, Step};
-use ranvier_store::{Commit, LogSummary, ParentRun, RunHeader, RunId, StateCopy, Store, StoreError};
+use ranvier_store::{Commit, LogSummary, ParentRun, Parts, RunHeader, RunId, StateCopy, Store, StoreError};
 
 use crate::source::{committed_step, step_at};
 use crate::{Error, NUMERICS_VERSION, RunName};
@@ -23,7 +24,8 @@ pub struct Parent {
     pub at_ms: Option<f64>,
     /// The [fingerprint](Store::fingerprint) that it must have through that time.
     pub fingerprint: Option<Digest>,
-    /// Another fork, which may have begun with the same state. Then that state need not be computed again.
+    /// Another fork, which may have begun with the same state. Then that state need not be computed again. If it began
+    /// earlier, the state is computed from there.
     pub sibling: Option<Store>,
 }
 
@@ -125,14 +127,40 @@ impl Parent {
         {
             return kept(&self.store, log.clone(), Some(commit), None);
         }
+        if let Some((sibling, header, origin)) = self.sibling_from(log, step..=step).await? {
+            let origin = ParentRun { frozen: self.store.frozen_in_old_state(log, step).await?, ..origin };
+            return kept(sibling, LogSummary::new(header), None, Some(origin));
+        }
+        Ok(None)
+    }
+
+    /// The state with which the sibling began, if that is one of the parent's `log` from before `step`.
+    pub(crate) async fn earlier_state(
+        &self,
+        log: &LogSummary,
+        step: Step,
+    ) -> Result<Option<(Store, Parts)>, Error> {
+        // Only a replay from its own states confirms a run of other numerics.
+        if log.header().numerics != NUMERICS_VERSION {
+            return Ok(None);
+        }
+        let found = self.sibling_from(log, log.header().start() + 1..=step - 1).await?;
+        Ok(found.map(|(sibling, _, origin)| (sibling.clone(), origin.state)))
+    }
+
+    /// The sibling with its header and its origin, if it began from the run of this `log` at one of these `steps`.
+    async fn sibling_from(
+        &self,
+        log: &LogSummary,
+        steps: RangeInclusive<Step>,
+    ) -> Result<Option<(&Store, RunHeader, ParentRun)>, Error> {
         if let Some(sibling) = &self.sibling
             && let Ok(Some(header)) = sibling.header().await
             && header.numerics == NUMERICS_VERSION
-            && let Some(origin) = header.parent.clone().filter(|it| it.state.end == step)
-            && origin.fingerprint == Some(self.store.fingerprint(log, step).await?)
+            && let Some(origin) = header.parent.clone().filter(|it| steps.contains(&it.state.end))
+            && origin.fingerprint == Some(self.store.fingerprint(log, origin.state.end).await?)
         {
-            let origin = ParentRun { frozen: self.store.frozen_in_old_state(log, step).await?, ..origin };
-            return kept(sibling, LogSummary::new(header), None, Some(origin));
+            return Ok(Some((sibling, header, origin)));
         }
         Ok(None)
     }

@@ -32,7 +32,7 @@ pub struct RunRequest {
     pub trial: Option<u32>,
     /// The run to start from.
     pub parent: Option<RunName>,
-    /// The store of another fork, which may have begun with the same state of that run.
+    /// The store of another fork, which may have begun with the same state of that run, or with an earlier one.
     pub sibling: Option<String>,
     /// The store: a directory or an `s3://` URL.
     pub out: String,
@@ -367,7 +367,7 @@ impl RunRequest {
         if existing.is_empty() || was_run(latest) {
             return Ok(None);
         }
-        let history = store.existing_history().await?;
+        let history = store.model_history(&store.existing_summary().await?).await?;
         for change in history.changes().iter().rev() {
             let earlier = ModelSource::of_history(store, &history, change.step)?;
             if was_run(&earlier) {

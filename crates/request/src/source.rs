@@ -4,7 +4,7 @@ use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, wire_as_in};
 use ranvier_model::{ErrorKind, Model, Network, RunInputs, Seeds, Step};
-use ranvier_store::{Downloads, History, LogSummary, ModelChange, RunHeader, Store};
+use ranvier_store::{Downloads, LogSummary, ModelChange, ModelHistory, RunHeader, Store};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -81,7 +81,7 @@ impl ModelSource {
     }
 
     /// The model for new runs that has computed `step`.
-    pub(crate) fn of_history(store: &Store, history: &History, step: Step) -> Result<Self, Error> {
+    pub(crate) fn of_history(store: &Store, history: &ModelHistory, step: Step) -> Result<Self, Error> {
         let since = history.changes().iter().map(|change| change.step).rfind(|&since| since < step);
         Self::of_tree(store, history.header(), &history.model_for_new_runs(step), since)
     }

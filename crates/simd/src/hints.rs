@@ -131,7 +131,8 @@ impl FetchQueue {
         let first = self.fetched.get().min(mark);
         self.lines[first..mark].iter().for_each(|&line| prefetch_line(line));
         self.fetched.update(|fetched| fetched.max(mark));
-        self.limit.set(limit);
+        // A caller that goes through its memory again gives earlier marks.
+        self.limit.set(limit.max(self.fetched.get()));
     }
 
     /// Asks for all that are left.
@@ -204,7 +205,8 @@ pub fn with_huge_pages<T>(capacity: usize) -> Vec<T> {
     items
 }
 
-fn advise_huge_pages<T>(items: &mut Vec<T>) {
+/// Asks for huge pages for all of a vector's room that has not been touched yet.
+pub fn advise_huge_pages<T>(items: &mut Vec<T>) {
     let start = items.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
     let len = (items.capacity() * size_of::<T>()).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;

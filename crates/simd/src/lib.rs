@@ -11,6 +11,7 @@ mod x86;
 
 use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 #[doc(hidden)]
 pub use fearless_simd::Level;
@@ -146,6 +147,30 @@ pub fn gather<S: Simd>(_simd: S, table: &[u32], indices: &mut [[u32; LANES]]) {
         return;
     }
     gather_each(table, indices);
+}
+
+/// Gives the `values` the items at some `indices` of a `table` that other threads write, which has the bits of doubles.
+/// An index beyond the table gives its last item.
+#[inline(always)]
+pub fn gather_shared<S: Simd>(_simd: S, table: &[AtomicU64], indices: &[u32], values: &mut [f64]) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx512) = _simd.level().as_avx512() {
+        let ((indices, last_indices), (values, last_values)) =
+            (indices.as_chunks(), values[..indices.len()].as_chunks_mut());
+        for (indices, values) in indices.iter().zip(values) {
+            *values = x86::gather_shared(avx512, table, *indices);
+        }
+        return gather_each_shared(table, last_indices, last_values);
+    }
+    gather_each_shared(table, indices, values);
+}
+
+#[inline(never)]
+fn gather_each_shared(table: &[AtomicU64], indices: &[u32], values: &mut [f64]) {
+    let last = table.last().expect("a table has some items");
+    for (value, &index) in values.iter_mut().zip(indices) {
+        *value = f64::from_bits(table.get(index as usize).unwrap_or(last).load(Ordering::Relaxed));
+    }
 }
 
 /// Kept out of line: inside a kernel the compiler would move the items into vectors, lane by lane.

@@ -1,6 +1,8 @@
 //! The operations that are written with the intrinsics of AVX2 and AVX-512.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
+use std::sync::atomic::AtomicU64;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Avx512, f32x4, f32x8, f64x8, i16x32, i64x8, kernel, u8x64, u32x8, u32x16};
@@ -71,6 +73,31 @@ kernel!(
         // SAFETY: no index is negative or beyond the table's last item.
         let items = unsafe { _mm512_i32gather_epi32::<4>(index, table.as_ptr().cast()) };
         u32x16::simd_from(simd, items).to_array()
+    }
+);
+
+kernel!(
+    #[inline(always)]
+    pub fn gather_shared(simd: Avx512, table: &[AtomicU64], index: [u32; 8]) -> [f64; 8] {
+        let last =
+            i32::try_from(table.len()).ok().filter(|&len| len > 0).expect("a table has some items") - 1;
+        let index: __m256i = u32x8::load_array(simd, index).min(last as u32).into();
+        let items: __m512d;
+        #[expect(unsafe_code, reason = "the intrinsic's loads would not count as atomic")]
+        // SAFETY: no index is negative or beyond the table's last item. Each item is read as by a relaxed load.
+        unsafe {
+            asm!(
+                "kxnorw {all}, k0, k0",
+                "vpxord {items}, {items}, {items}",
+                "vgatherdpd {items} {{{all}}}, [{table} + 8*{index}]",
+                all = out(kreg) _,
+                items = out(zmm_reg) items,
+                index = in(ymm_reg) index,
+                table = in(reg) table.as_ptr(),
+                options(nostack, readonly, preserves_flags),
+            );
+        }
+        f64x8::simd_from(simd, items).to_array()
     }
 );
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ranvier_model::NeuronId;
+use ranvier_store::Workers;
 
 use crate::NeuronGroup;
 use crate::bins::{TimeBins, scaled_covariance};
@@ -44,18 +45,12 @@ pub(crate) struct Coincidences {
 /// A neuron for each of the `rows`, spread evenly over the whole of a group. Neighbours are often alike, as on a
 /// sheet, so a sample that ended early would be biased.
 struct GroupSample {
-    group_size: u32,
+    /// The positions of those neurons in the group. It is cut into as many equal stretches as there are rows, and the first
+    /// neuron of each is taken.
+    positions: Vec<u32>,
+    /// The same, as a bit for each position.
+    is_sampled: Vec<u64>,
     rows: Range<usize>,
-}
-
-impl GroupSample {
-    /// The row of the neuron at this position in the group, if it is sampled. The group is cut into as many equal
-    /// stretches as there are rows, and the first neuron of each is taken.
-    fn row_of(&self, position: u32) -> Option<usize> {
-        let (size, count) = (u64::from(self.group_size), self.rows.len() as u64);
-        let scaled = u64::from(position) * count;
-        (scaled % size < count).then(|| self.rows.start + (scaled / size) as usize)
-    }
 }
 
 impl Coincidences {
@@ -63,10 +58,12 @@ impl Coincidences {
         let (mut neurons, mut samples) = (Vec::new(), Vec::new());
         for (group, share) in groups.iter().zip(fair_shares(groups, most_neurons)) {
             let rows = neurons.len()..neurons.len() + share as usize;
-            let sample = GroupSample { group_size: group.size(), rows };
-            let sampled = (0..).zip(group.iter()).filter(|&(position, _)| sample.row_of(position).is_some());
-            neurons.extend(sampled.map(|(_, neuron)| neuron));
-            samples.push(sample);
+            let (size, count) = (u64::from(group.size()), u64::from(share));
+            let positions = Vec::from_iter((0..count).map(|row| (row * size).div_ceil(count) as u32));
+            neurons.extend(group.at(&positions));
+            let mut is_sampled = vec![0; group.size().div_ceil(64) as usize];
+            positions.iter().for_each(|&position| is_sampled[position as usize / 64] |= 1 << (position % 64));
+            samples.push(GroupSample { positions, is_sampled, rows });
         }
         let zeros = |length| vec![0; length];
         let (counts, totals, products) =
@@ -78,9 +75,12 @@ impl Coincidences {
         self.neurons.len() as u32
     }
 
-    /// The row of the neuron at this `position` in a `group`, if it is sampled.
-    pub fn row_of(&self, group: usize, position: u32) -> Option<usize> {
-        self.samples[group].row_of(position)
+    /// The rows of those of some `positions` in a `group` that are sampled.
+    pub fn rows_of(&self, group: usize, positions: impl Iterator<Item = u32>) -> impl Iterator<Item = usize> {
+        let GroupSample { positions: sampled, is_sampled, rows } = &self.samples[group];
+        let hits =
+            positions.filter(|&position| is_sampled[position as usize / 64] >> (position % 64) & 1 == 1);
+        hits.map(|position| rows.start + sampled.partition_point(|&it| it < position))
     }
 
     pub fn add(&mut self, row: usize) {
@@ -106,17 +106,22 @@ impl Coincidences {
         self.active.drain(..).for_each(|row| self.counts[row] = 0);
     }
 
-    pub fn finish(mut self) -> Correlations {
+    pub fn finish(mut self, workers: &Workers) -> Correlations {
         self.advance_to(self.bins.count);
         let Self { bins, neurons, samples, totals, products, .. } = self;
         let size = neurons.len();
         let covariance = |a: usize, b: usize| {
             scaled_covariance(bins.count.into(), [totals[a], totals[b]], products[a.max(b) * size + a.min(b)])
         };
-        let coefficient = |a, b| covariance(a, b) / (covariance(a, a) * covariance(b, b)).sqrt();
+        let variances = Vec::from_iter((0..size).map(|row| covariance(row, row)));
+        let coefficient = |a: usize, b: usize| covariance(a, b) / (variances[a] * variances[b]).sqrt();
+        let mut coefficients = vec![0.0; size * size];
+        workers.map(coefficients.chunks_mut(size.max(1)).enumerate(), |(row, own)| {
+            own.iter_mut().enumerate().for_each(|(column, it)| *it = coefficient(row, column))
+        });
         Correlations {
             neurons,
-            coefficients: (0..size * size).map(|at| coefficient(at / size, at % size)).collect(),
+            coefficients,
             groups: samples.into_iter().map(|sample| sample.rows).collect(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::NeuronId;
+use ranvier_model::{NeuronId, Spike};
 use ranvier_store::PopulationInfo;
 
 /// One or more neurons, such as a population. A neuron's *position* is its place among them.
@@ -30,6 +30,17 @@ impl NeuronGroup {
     /// How many neurons it has.
     pub fn size(&self) -> u32 {
         self.neurons.iter().map(|range| range.end - range.start).sum()
+    }
+
+    /// Its neurons at these ascending `positions`.
+    pub(crate) fn at(&self, positions: &[u32]) -> impl Iterator<Item = NeuronId> {
+        let (mut range, mut before) = (0, 0);
+        positions.iter().map(move |&position| {
+            while position - before >= self.neurons[range].len() as u32 {
+                (range, before) = (range + 1, before + self.neurons[range].len() as u32);
+            }
+            self.neurons[range].start + (position - before)
+        })
     }
 
     /// All its neurons.
@@ -68,13 +79,17 @@ impl GroupIndex {
         Self { groups: columns, ranges }
     }
 
-    /// `latest` is the place of the range that was found last. The spikes of a step are sorted, so it mostly holds the next too.
-    pub fn of(&self, neuron: NeuronId, latest: &mut usize) -> Option<(usize, u32)> {
-        let holds = |range: &&GroupRange| range.neurons.contains(&neuron);
-        if self.ranges.get(*latest).filter(holds).is_none() {
-            *latest = self.ranges.partition_point(|range| range.neurons.end <= neuron);
-        }
-        let range = self.ranges.get(*latest).filter(holds)?;
-        Some((range.group, range.first_position + (neuron - range.neurons.start)))
+    /// Cuts the `spikes` of one step, which are in order, into runs that each lie in one range of a group. Each comes with that
+    /// group, and with a neuron's position there less its number, in wrapping arithmetic.
+    pub fn runs<'a>(&'a self, mut spikes: &'a [Spike]) -> impl Iterator<Item = (usize, u32, &'a [Spike])> {
+        let runs = std::iter::from_fn(move || {
+            let first = spikes.first()?.neuron;
+            let range = self.ranges.get(self.ranges.partition_point(|range| range.neurons.end <= first))?;
+            let count_before = |end: NeuronId| spikes.iter().take_while(|spike| spike.neuron < end).count();
+            let run = &spikes[count_before(range.neurons.start)..count_before(range.neurons.end)];
+            spikes = &spikes[count_before(range.neurons.start) + run.len()..];
+            Some((range.group, range.first_position.wrapping_sub(range.neurons.start), run))
+        });
+        runs.filter(|(.., run)| !run.is_empty())
     }
 }

@@ -12,6 +12,7 @@ mod signals;
 mod spectrum;
 mod train;
 
+use std::iter::zip;
 use std::ops::Range;
 
 use ranvier_model::{Spike, Step, TimeGrid};
@@ -118,7 +119,7 @@ impl Statistics {
             // Decoding never yields by itself, so it could not be interrupted otherwise.
             tokio::task::yield_now().await;
         }
-        Ok(sums.finish())
+        Ok(sums.finish(reader.workers()))
     }
 
     /// The means of the group with this index.
@@ -202,33 +203,42 @@ impl Accumulator {
     }
 
     fn locate(&self, spikes: &[Spike]) -> Located {
-        let (mut located, mut latest_range) = (Located::default(), 0);
+        let mut located = Located::default();
         located.trains.reserve(spikes.len());
         for of_step in spikes.chunk_by(|a, b| a.step == b.step) {
             let step = of_step[0].step;
             let (spectrum_bin, correlation_bin) = (self.welch.bins.of(step), self.coincidences.bins.of(step));
-            for spike in of_step {
-                let Some((group, position)) = self.positions.of(spike.neuron, &mut latest_range) else {
-                    continue;
-                };
-                located.trains.push((self.positions.groups[group].start as u32 + position, step));
+            for (group, offset, run) in self.positions.runs(of_step) {
+                let (positions, first_train) = (
+                    run.iter().map(|it| it.neuron.wrapping_add(offset)),
+                    self.positions.groups[group].start as u32,
+                );
+                located.trains.extend(positions.clone().map(|position| (first_train + position, step)));
                 located.sampled.extend(
-                    self.coincidences.row_of(group, position).map(|row| (correlation_bin, row as u32)),
+                    self.coincidences.rows_of(group, positions).map(|row| (correlation_bin, row as u32)),
                 );
                 match located.counts.last_mut() {
                     Some((bin, its_group, count)) if (*bin, *its_group) == (spectrum_bin, group as u32) => {
-                        *count += 1
+                        *count += run.len() as u32
                     }
-                    _ => located.counts.push((spectrum_bin, group as u32, 1)),
+                    _ => located.counts.push((spectrum_bin, group as u32, run.len() as u32)),
                 }
             }
         }
         located
     }
 
-    fn finish(self) -> Statistics {
+    fn finish(self, workers: &Workers) -> Statistics {
         let Self { grid, span, fano_bins, trains, coincidences, welch, .. } = self;
         let seconds = grid.seconds(span.end - span.start);
+        let column = |of: &(dyn Fn(&Train) -> f64 + Sync)| {
+            let (mut column, length) =
+                (vec![0.0; trains.len()], trains.len().div_ceil(workers.count()).max(1));
+            workers.map(zip(column.chunks_mut(length), trains.chunks(length)), |(numbers, trains)| {
+                zip(numbers, trains).for_each(|(number, train)| *number = of(train))
+            });
+            column
+        };
         Statistics {
             binning: Binning {
                 fano_bin_ms: grid.ms(fano_bins.width),
@@ -238,11 +248,11 @@ impl Accumulator {
                 spectrum_segment_ms: grid.ms(welch.segment_steps()),
             },
             neurons: ByNeuron {
-                rate_hz: trains.iter().map(|train| train.spikes() / seconds).collect(),
-                cv: trains.iter().map(Train::cv).collect(),
-                fano: trains.iter().map(|train| train.fano(fano_bins)).collect(),
+                rate_hz: column(&|train| train.spikes() / seconds),
+                cv: column(&Train::cv),
+                fano: column(&|train| train.fano(fano_bins)),
             },
-            correlations: coincidences.finish(),
+            correlations: coincidences.finish(workers),
             spectra: welch.finish(),
             groups: self.positions.groups,
         }

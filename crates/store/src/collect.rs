@@ -5,6 +5,7 @@
 //! beside other collectors. An object that the prefix does not yet decide about is left alone.
 
 use std::collections::{BTreeMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +16,7 @@ use crate::layout::{
     HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, name_in, parse_part_name,
     parse_record_name, part_key, target_of,
 };
-use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
+use crate::{Author, Commit, EpochRecord, LogSummary, Parts, Result, Store};
 
 /// How many records at the end of the log are searched for temporary files. A writer that dies leaves its file there,
 /// and a collection follows soon after.
@@ -34,6 +35,32 @@ impl EndedEpochs {
         // What is carried becomes garbage too if a rollback comes before its commit.
         let last_step = if successor.carried.is_some() { successor.start } else { successor.own_start() };
         Self { numbers: first.max(1)..successor.number, last_step }
+    }
+}
+
+/// The keys of the parts that a log names. A long log has millions, so only their hashes are kept. At worst a part that is garbage
+/// then passes for a named one.
+#[derive(Default)]
+struct NamedParts {
+    hasher: RandomState,
+    hashes: HashSet<u64>,
+}
+
+impl NamedParts {
+    /// Those of the first state and the last.
+    fn of_states(log: &LogSummary) -> Self {
+        let mut named = Self::default();
+        named.add(STATE, log.first_state().into_iter().chain(log.state()));
+        named
+    }
+
+    fn add<'a>(&mut self, folder: &str, all: impl IntoIterator<Item = &'a Parts>) {
+        let keys = all.into_iter().flat_map(|parts| parts.files(folder));
+        self.hashes.extend(keys.map(|(key, _)| self.hasher.hash_one(key.as_str())));
+    }
+
+    fn contains(&self, key: &str) -> bool {
+        self.hashes.contains(&self.hasher.hash_one(key))
     }
 }
 
@@ -72,16 +99,22 @@ impl Store {
 
     /// Deletes every object that is no longer needed, including the parts that repairs have replaced. This lists the
     /// whole store.
-    pub async fn collect(&self, history: &History) -> Result<usize> {
-        let kept = history.commits().iter().filter(|commit| history.kept_states().contains(commit.end()));
-        let named = kept.map(|commit| &commit.state).chain(history.first_state()).chain(history.state());
-        let mut dead = self.dead_parts(STATE, history, named).await?;
-        let named = history.commits().iter().map(|commit| &commit.spikes);
-        dead.extend(self.dead_parts(SPIKES, history, named).await?);
-        let named = history.commits().iter().flat_map(|commit| &commit.inputs);
-        dead.extend(self.dead_parts(INPUTS, history, named).await?);
-        dead.extend(self.dead_temp_files(history, 0).await?);
-        Ok(self.delete_dead(history, dead).await? + self.collect_runs().await?)
+    pub async fn collect(&self, log: &LogSummary) -> Result<usize> {
+        let (mut named, mut reader) =
+            (NamedParts::of_states(log), self.read_commits(log, log.header().start()..log.committed()));
+        while let Some(commits) = reader.next_batch().await? {
+            for commit in commits {
+                named.add(SPIKES, [&commit.spikes]);
+                named.add(INPUTS, &commit.inputs);
+                named.add(STATE, log.kept_states().contains(commit.end()).then_some(&commit.state));
+            }
+        }
+        let mut dead = Vec::new();
+        for folder in [STATE, SPIKES, INPUTS] {
+            dead.extend(self.dead_parts(folder, log, &named).await?);
+        }
+        dead.extend(self.dead_temp_files(log, 0).await?);
+        Ok(self.delete_dead(log, dead).await? + self.collect_runs().await?)
     }
 
     /// What is dead by `log` may be needed by an older copy of the run, if that has been put in its place.
@@ -146,7 +179,7 @@ impl Store {
     /// the latter belong to such a state.
     async fn dead_state(&self, log: &LogSummary) -> Result<(Vec<String>, BTreeMap<Step, Vec<String>>)> {
         let (mut dead, mut kept) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for key in self.dead_parts(STATE, log, log.first_state().into_iter().chain(log.state())).await? {
+        for key in self.dead_parts(STATE, log, &NamedParts::of_states(log)).await? {
             match parse_part_name(name_in(&key)).filter(|_| !key.contains(TEMP_MARK)) {
                 Some(step) if step < log.committed() && log.kept_states().contains(step) => {
                     kept.entry(step).or_default().push(key)
@@ -173,14 +206,8 @@ impl Store {
         Ok(dead)
     }
 
-    /// `named` are all the parts in `folder` that the log still names.
-    async fn dead_parts<'a>(
-        &self,
-        folder: &str,
-        log: &LogSummary,
-        named: impl Iterator<Item = &'a Parts>,
-    ) -> Result<Vec<String>> {
-        let needed: HashSet<_> = named.flat_map(|parts| parts.files(folder)).map(|(key, _)| key).collect();
+    /// `named` has all the parts in `folder` that the log still names.
+    async fn dead_parts(&self, folder: &str, log: &LogSummary, named: &NamedParts) -> Result<Vec<String>> {
         let mut authors = self.backend.list(folder).await?;
         authors.sort_unstable();
         let mut dead = Vec::new();
@@ -190,7 +217,7 @@ impl Store {
                 if !log.run().owns(name) {
                     return false;
                 }
-                if needed.contains(&part_key(folder, author, target)) {
+                if named.contains(&part_key(folder, author, target)) {
                     return name != target;
                 }
                 !may_be_named_later(log, folder, author, target)

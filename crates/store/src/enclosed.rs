@@ -48,10 +48,15 @@ impl<'de> Deserialize<'de> for EnclosedOutput {
     }
 }
 
-/// Moves what all `shares` of a window enclose into parts, which the last share then names. They must be written before the commit.
+/// Moves what all `shares` of a window enclose into parts, which the last share then names. They must be written before the commit,
+/// or before the epoch that carries these shares [so far](crate::ShareBuilder::so_far).
 ///
-/// The parts are named as if they were those of one more member. The same shares give the same parts, so a write can be repeated.
-pub fn gather_enclosed_output(run: RunId, shares: &mut [Share]) -> Vec<EncodedPart> {
+/// The parts are named as if they were those of one more member, and for shares so far of yet another. The same shares give the same parts, so a write can be repeated.
+pub fn gather_enclosed_output<'a>(
+    run: RunId,
+    shares: impl IntoIterator<Item = &'a mut Share>,
+) -> Vec<EncodedPart> {
+    let mut shares = Vec::from_iter(shares);
     let (mut batches, mut bytes) = (Vec::<Vec<Section>>::new(), PART_BYTES);
     for section in shares.iter_mut().flat_map(|share| std::mem::take(&mut share.enclosed.0)) {
         if bytes >= PART_BYTES {
@@ -61,7 +66,7 @@ pub fn gather_enclosed_output(run: RunId, shares: &mut [Share]) -> Vec<EncodedPa
         bytes += bytes_in_a_part(&section);
         batches.last_mut().expect("one was begun above").push(section);
     }
-    let member = shares.len();
+    let member = shares.len() + usize::from(shares.iter().any(|share| share.lacks_state));
     let Some(last) = shares.last_mut() else { return Vec::new() };
     let pack = |(number, sections)| {
         EncodedPart::new(SPIKES, last.author, part_name(run, last.end, member, number), sections)

@@ -9,7 +9,7 @@ use ranvier_model::Step;
 
 use crate::layout::{PROVENANCE, bare};
 use crate::seal::{seal, unseal};
-use crate::{History, LogSummary, Result, RunId, Store};
+use crate::{LogSummary, Record, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
 pub(crate) const MARK: &str = "end-";
@@ -59,9 +59,13 @@ impl Store {
 
     /// All ends that launches have asked for. An epoch without an end counts as far as it has come. This reads the whole log.
     pub async fn asked_ends(&self, log: &LogSummary) -> Result<BTreeSet<Step>> {
-        let mut history = History::new(log.header().clone());
-        self.read_through(&mut history, log.records()).await?;
-        let mut ends = BTreeSet::from_iter(history.epochs().iter().map(|epoch| epoch.until));
+        let mut ends = BTreeSet::new();
+        let note = |record: &Record| {
+            if let Record::Epoch(epoch) = record {
+                ends.insert(epoch.until);
+            }
+        };
+        self.visit_records(log, note).await?;
         if ends.remove(&Step::MAX) {
             ends.insert(log.committed());
         }

@@ -110,12 +110,18 @@ impl Store {
     pub async fn edits(&self, log: &LogSummary, steps: Range<Step>) -> Result<Vec<Input>> {
         let Some(all) = log.edits() else { return Ok(Vec::new()) };
         let steps = steps.start.max(all.first)..steps.end.min(all.last + 1);
-        let mut found = Vec::new();
-        for commit in if steps.is_empty() { Vec::new() } else { self.commits(log, steps.clone()).await? } {
-            if commit.edits.is_some_and(|edits| edits.last >= commit.start.max(steps.start)) {
-                let inputs = self.inputs_of(&commit).await?.into_iter();
-                let wanted = inputs.filter(|input| steps.contains(&input.step) && !input.edits.is_empty());
-                found.extend(wanted.map(|input| Input { answers: Vec::new(), ..input }));
+        if steps.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut reader, mut found) = (self.read_commits(log, steps.clone()), Vec::new());
+        while let Some(commits) = reader.next_batch().await? {
+            for commit in commits {
+                if commit.edits.is_some_and(|edits| edits.last >= commit.start.max(steps.start)) {
+                    let inputs = self.inputs_of(&commit).await?.into_iter();
+                    let wanted =
+                        inputs.filter(|input| steps.contains(&input.step) && !input.edits.is_empty());
+                    found.extend(wanted.map(|input| Input { answers: Vec::new(), ..input }));
+                }
             }
         }
         Ok(found)

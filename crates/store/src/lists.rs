@@ -138,9 +138,12 @@ impl Store {
         let present = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
         let keys = runs.iter().map(|&run| list_key(run, &list.id)).filter(|key| present.contains(key));
         let (run, keys) = (runs.first().copied().unwrap_or_default(), Vec::from_iter(keys));
-        let mut copies = Vec::new();
+        let (mut copies, mut outage) = (Vec::new(), None);
         for key in &keys {
-            copies.extend(self.plain_file(key).await.ok().flatten());
+            match self.plain_file(key).await {
+                Err(error) if error.is_transient() => outage = Some(error),
+                copy => copies.extend(copy.ok().flatten()),
+            }
         }
         let same_file = copies.iter().chain([&list.path]).find(|path| list.id.was_seen_in(path));
         if let Some(path) = same_file.or_else(|| copies.iter().find(|copy| list.id.has_its_rows_in(copy))) {
@@ -151,7 +154,7 @@ impl Store {
                 return Ok(path);
             }
         }
-        Err(self.lost(run, list))
+        Err(outage.unwrap_or_else(|| self.lost(run, list)))
     }
 
     pub(crate) async fn has_sound_list(&self, run: RunId, id: &ListId) -> Result<bool> {
@@ -191,12 +194,13 @@ impl Store {
         let key = list_key(run, &list.id);
         // The list may be a colleague's, who can make its name a link to a private file at any moment. So the file is
         // opened once, and what is checked and then copied for all readers is that very file.
-        let file = File::open(&list.path).map_err(|error| BackendError::unreadable(&list.path, &error))?;
+        let file = ranvier_model::patiently(|| File::open(&list.path))
+            .map_err(|error| BackendError::unreadable(&list.path, &error))?;
         let opened = path_of(&file);
         let stamp = || file.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));
         // An upload that is tried again must find the file as the last check did.
         let known = Mutex::new(stamp());
-        if !holds(&opened, &list.id)? {
+        if !list.id.was_seen_in(&opened) && !holds(&opened, &list.id)? {
             return Err(self.lost(run, list));
         }
         // Someone may write to the file meanwhile, and another machine may have made a sound copy by then.

@@ -18,7 +18,7 @@ const LEAST_BYTES: u64 = 64 << 10;
 const MOST_BYTES: u64 = 1 << 20;
 
 /// More than a record of the run log takes, and than a file system keeps in an inode.
-const TRIAL_BYTES: usize = 16 << 10;
+const TEST_BYTES: usize = 16 << 10;
 
 impl Store {
     /// The size of the reserve that this run should have, if any. A bucket counts its bytes too late for one to help.
@@ -46,7 +46,7 @@ impl Store {
     /// Whether the store has no room for a small write.
     pub(crate) async fn is_full(&self) -> Result<bool> {
         let key = format!("{PROBES}/{:016x}", self.writer);
-        let written = self.backend.overwrite(&key, self.noise(TRIAL_BYTES)).await;
+        let written = self.backend.overwrite(&key, self.noise(TEST_BYTES)).await;
         self.backend.delete(&key).await?;
         Ok(matches!(written, Err(BackendError::Full(_))))
     }

@@ -129,11 +129,17 @@ impl ShareBuilder {
         &self.share.stretches
     }
 
-    /// The share as it is now, without its state, and the parts that have yet to be written for that. It takes more pieces
-    /// afterwards.
-    pub fn so_far(&mut self) -> (Share, Vec<EncodedPart>) {
-        let last = self.pack_events().into_iter().chain(self.pack_inputs()).collect();
-        (Share { state: Vec::new(), lacks_state: true, ..self.share.clone() }, last)
+    /// The share as it is now, without its state, and the parts that have yet to be written for that. It encloses its last spikes
+    /// and samples if they take no more than `most_bytes`. It keeps those too, and takes more pieces afterwards.
+    pub fn so_far(&mut self, most_bytes: u64) -> (Share, Vec<EncodedPart>) {
+        let (mut enclosed, mut last) = (EnclosedOutput(self.take_events()), Vec::new());
+        if enclosed.bytes() > most_bytes {
+            last.extend(self.pack(SPIKES, mem::take(&mut enclosed.0), |share| &mut share.spikes));
+        }
+        self.final_sections.clone_from(&enclosed.0);
+        self.event_bytes = enclosed.0.iter().map(Section::memory_bytes).sum();
+        last.extend(self.pack_inputs());
+        (Share { enclosed, state: Vec::new(), lacks_state: true, ..self.share.clone() }, last)
     }
 
     /// Returns the share and its last parts. The share may be announced only once all its parts are written.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{STATE, window_glob};
 use crate::part::{MOST_WIDENING, Section, SectionFilter, SectionHeader, SectionKind, damaged, malformed};
-use crate::{EncodedPart, History, LogSummary, Part, Parts, Result, Store, StoreError};
+use crate::{EncodedPart, LogSummary, Part, Parts, Result, Store, StoreError};
 
 /// The checkpoint of some neurons, or a piece of it: all that they need to go on from a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,12 +67,6 @@ impl StateReader {
     /// For the state at the log's committed step. There is none at time 0.
     pub fn of_last_commit(log: &LogSummary, neurons: &[Range<NeuronId>]) -> Option<Self> {
         Some(Self::new(log, log.state()?, neurons))
-    }
-
-    /// For the state at a `step` that [`Store::nearest_state`] has given. There is none at time 0.
-    pub fn of_step(history: &History, step: Step, neurons: &[Range<NeuronId>]) -> Option<Self> {
-        let parts = history.commit_ending(step).map(|commit| &commit.state).or(history.first_state())?;
-        Some(Self::new(history, parts, neurons))
     }
 
     /// For any `parts` with a state of the run that has this `log`.
@@ -246,6 +240,14 @@ impl Portion {
 }
 
 impl Store {
+    /// The parts of the state at a `step` that [`Store::nearest_state`] has given. There is none at time 0.
+    pub async fn state_at(&self, log: &LogSummary, step: Step) -> Result<Option<Parts>> {
+        if step <= log.header().start() {
+            return Ok(log.first_state().cloned());
+        }
+        Ok(self.commits(log, step - 1..step).await?.pop().map(|commit| commit.state))
+    }
+
     /// The whole state of `neurons` at the log's committed step, in memory. It is empty at time 0.
     pub async fn load_state(&self, log: &LogSummary, neurons: &[Range<NeuronId>]) -> Result<SavedState> {
         match StateReader::of_last_commit(log, neurons) {

@@ -1,14 +1,17 @@
 //! Reading every part that the log names, and comparing it with what the log says.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use ranvier_model::{Digest, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Digest, ListId, NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
 use crate::layout::{INPUTS, SPIKES, STATE, checkpoint_key, list_key, window_glob};
-use crate::log::Restored;
+use crate::log::{LogAudit, Restored};
 use crate::part::{MISSING, RecordedEvent, Section, SectionFilter, SectionKind, malformed};
 use crate::{
-    Activity, Commit, History, Part, Parts, PopulationInfo, Result, RunHeader, Store, StoreError, Workers,
+    Activity, Commit, LogSummary, Part, Parts, PopulationInfo, Result, RunHeader, Store, StoreError, Workers,
 };
 
 const WINDOWS_IN_FLIGHT: usize = 8;
@@ -19,7 +22,15 @@ const STATE_BYTES_AN_EVENT: u64 = 16;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Verification {
     /// The log that was checked. Every record in it is sound.
-    pub history: History,
+    pub log: LogSummary,
+    /// The last step of each of its windows.
+    pub window_ends: Vec<Step>,
+    /// The windows in which the release of format 4 has committed some recorded spikes or samples twice. Spikes that were only
+    /// counted leave no such trace.
+    pub windows_with_repeats: Vec<Range<Step>>,
+    /// The steps of the changes that an epoch names only by the number of their record, as all did before format 3. Nothing
+    /// shows whether such a record is the one that the epoch has simulated, or one that a mirror has kept from another branch.
+    pub unchecked_changes: Vec<Step>,
     /// By the step at which their windows end. Empty if all is well.
     pub damage: Vec<Damage>,
     /// False if a live run replaced the last state before it could be read.
@@ -80,7 +91,7 @@ impl PartContent {
 
 impl Store {
     /// Checks every record and part, and recomputes counts and digests. A log that is damaged or has lost
-    /// whole epochs is an error.
+    /// whole epochs is an error. Only a few records are in memory at a time.
     pub async fn verify(&self) -> Result<Verification> {
         let mut outcome = self.past_bad_sectors().find_damage().await;
         let faults = match &mut outcome {
@@ -97,51 +108,33 @@ impl Store {
     }
 
     async fn find_damage(&self) -> Result<Verification> {
-        let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
-        self.check_no_epoch_is_lost(&history).await?;
-        let header = history.header();
-        let state_bytes = history.commits().last().map_or(0, |last| last.state.bytes());
-        let workers = &Workers::for_events(history.totals().spikes() + state_bytes / STATE_BYTES_AN_EVENT);
+        let (audit, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
+        let (log, header) = (&audit.summary, audit.summary.header());
+        self.check_no_epoch_is_lost(log).await?;
+        let state_bytes = log.last_commit().map_or(0, |last| last.state.bytes());
+        let workers = &Workers::for_events(log.totals().spikes() + state_bytes / STATE_BYTES_AN_EVENT);
         // The last state goes first, since a live run soon collects it.
-        let mut damage = match history.commits().last() {
+        let mut damage = match log.last_commit() {
             Some(last) => self.verify_state(header, &last.state, PartContent::LastState, workers).await?,
             None => Vec::new(),
         };
-        if let Some(first) = history.first_state() {
+        if let Some(first) = log.first_state() {
             damage.extend(self.verify_state(header, first, PartContent::FirstState, workers).await?);
         }
         damage.extend(wrong_checkpoints);
-        damage.extend(self.hidden_damage(&history).await?);
+        damage.extend(self.hidden_damage(log).await?);
         damage.extend(self.damaged_secret(header.id).await?);
-        damage.extend(self.verify_lists(&history).await?);
-        let recordings = self.recordings(&history).await?;
-        let recorded =
-            |commit: &Commit| &recordings[recordings.partition_point(|it| it.steps.end <= commit.start)];
-        let windows: Vec<_> = history
-            .commits()
-            .iter()
-            .map(async |it| {
-                let mut damage = self.verify_window(header, &recorded(it).populations, it, workers).await?;
-                if it.end() < history.committed() && history.kept_states().contains(it.end()) {
-                    damage
-                        .extend(self.verify_state(header, &it.state, PartContent::KeptState, workers).await?);
-                }
-                Result::<_>::Ok(damage)
-            })
-            .collect();
-        damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
+        damage.extend(self.verify_lists(header, &audit.lists()).await?);
+        damage.extend(self.verify_windows(log, workers).await?);
 
         // What the log no longer names may have been collected meanwhile, and is no loss.
-        let mut latest = history.clone();
+        let mut latest = log.clone();
         self.refresh(&mut latest).await?;
-        let spikes = |history: &History, end| history.commit_ending(end).map(|commit| commit.spikes.author);
-        let superseded = latest.state() != history.state();
+        let superseded = latest.state() != log.state();
         let state_checked =
             !superseded || damage.iter().all(|damage| damage.content != PartContent::LastState);
         damage.retain(|damage| match damage.content {
-            PartContent::Spikes | PartContent::KeptState => {
-                spikes(&latest, damage.end) == spikes(&history, damage.end)
-            }
+            PartContent::Spikes | PartContent::KeptState => !latest.has_repaired_since(log, damage.end),
             PartContent::LastState => !superseded,
             PartContent::FirstState
             | PartContent::Inputs
@@ -150,15 +143,24 @@ impl Store {
             | PartContent::LogCheckpoint => true,
         });
         damage.sort_by_key(|damage| damage.end);
-        Ok(Verification { history, damage, state_checked, unusable_checkpoints })
+        let LogAudit { summary: log, window_ends, windows_with_repeats, unchecked_changes, .. } = audit;
+        Ok(Verification {
+            log,
+            window_ends,
+            windows_with_repeats,
+            unchecked_changes,
+            damage,
+            state_checked,
+            unusable_checkpoints,
+        })
     }
 
-    /// Reads every record, and compares each checkpoint with the records that it covers. Returns the history, the
+    /// Reads every record, and compares each checkpoint with the records that it covers. Returns what the log says, the
     /// checkpoints that are wrong, and those that are unusable.
-    async fn verify_log(&self) -> Result<(History, Vec<Damage>, Vec<String>)> {
+    async fn verify_log(&self) -> Result<(LogAudit, Vec<Damage>, Vec<String>)> {
         let (mut restored, mut wrong, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
-        let header = self.header().await?.ok_or_else(|| self.no_run())?;
-        let run = header.id;
+        let header = Arc::new(self.header().await?.ok_or_else(|| self.no_run())?);
+        let (run, start) = (header.id, header.start());
         for records in self.list_checkpoints(run).await?.into_iter().rev() {
             match self.read_checkpoint(&header, records).await? {
                 Restored::Summary(summary) => restored.push(summary),
@@ -166,32 +168,24 @@ impl Store {
                 Restored::Deleted | Restored::Old => {}
             }
         }
-        let listed = self.listed_records(run, 1).await?;
-        let mut history = History::new(header);
+        let listed = self.listed_records(run, restored.last().map_or(1, |newest| newest.records())).await?;
+        let mut audit = LogAudit::new(header);
         for summary in restored {
-            self.read_through(&mut history, summary.records()).await?;
-            if *summary != *history {
+            self.read_through(&mut audit, summary.records()).await?;
+            if *summary != audit.summary {
                 let (key, why) =
                     (checkpoint_key(run, summary.records()), "does not agree with the log".into());
-                wrong.push(Damage {
-                    key,
-                    why,
-                    end: history.header().start(),
-                    content: PartContent::LogCheckpoint,
-                });
+                wrong.push(Damage { key, why, end: start, content: PartContent::LogCheckpoint });
             }
         }
-        self.read_through(&mut history, listed).await?;
-        Ok((history, wrong, unusable))
+        self.read_through(&mut audit, listed).await?;
+        Ok((audit, wrong, unusable))
     }
 
-    async fn verify_lists(&self, history: &History) -> Result<Vec<Damage>> {
-        let (header, mut damage) = (history.header(), Vec::new());
-        let of_changes = history.changes().iter().flat_map(|change| &change.lists);
-        let lists: Vec<_> = header.lists.iter().chain(of_changes).collect();
-        for (index, id) in lists.iter().enumerate() {
-            let is_repeated = lists[..index].contains(id);
-            if !is_repeated && !self.has_sound_list(header.id, id).await? {
+    async fn verify_lists(&self, header: &RunHeader, lists: &[ListId]) -> Result<Vec<Damage>> {
+        let mut damage = Vec::new();
+        for id in lists {
+            if !self.has_sound_list(header.id, id).await? {
                 let why = "is missing, or is not the list that the run began with".into();
                 damage.push(Damage {
                     key: list_key(header.id, id),
@@ -200,6 +194,26 @@ impl Store {
                     content: PartContent::List,
                 });
             }
+        }
+        Ok(damage)
+    }
+
+    /// Reads the commits a second time, now that all their repairs are known, and checks their output and their kept states.
+    async fn verify_windows(&self, log: &LogSummary, workers: &Workers) -> Result<Vec<Damage>> {
+        let (header, recordings, mut damage) = (log.header(), self.recordings(log).await?, Vec::new());
+        let recorded =
+            |commit: &Commit| &recordings[recordings.partition_point(|it| it.steps.end <= commit.start)];
+        let mut reader = self.read_commits(log, header.start()..log.committed());
+        while let Some(commits) = reader.next_batch().await? {
+            let windows = Vec::from_iter(commits.iter().map(async |it| {
+                let mut damage = self.verify_window(header, &recorded(it).populations, it, workers).await?;
+                if it.end() < log.committed() && log.kept_states().contains(it.end()) {
+                    damage
+                        .extend(self.verify_state(header, &it.state, PartContent::KeptState, workers).await?);
+                }
+                Result::<_>::Ok(damage)
+            }));
+            damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
         }
         Ok(damage)
     }
@@ -347,7 +361,7 @@ impl Store {
 
 fn all_events<E: RecordedEvent>(section: Section, is_sound: impl FnMut(E) -> bool) -> bool {
     let mut events = section.into_events();
-    events.all(is_sound) && events.is_complete()
+    events.give_while(is_sound).is_none() && events.is_complete()
 }
 
 #[cfg(test)]

@@ -157,6 +157,7 @@ impl WeightReader<'_> {
         network.weight_records().filter(move |(index, record, _)| {
             self.projections.contains(&(*index, record.variable))
                 && record.histogram.is_some() == are_histograms
+                && !record.is_at_spikes
         })
     }
 

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! table                    those that have a state of their own, kept by source
-//! listing                  the synapses of all kinds, one by one
+//! listing                  the synapses of all kinds, one by one, with the mirrored ones of a symmetric projection
 //! drawn, listed, spatial   the kinds
 //! scale, entry, bands      weights and delays, with their value_keys and the bounds of indegree
 //! batch, fixed_point, row_index, constants
@@ -19,6 +19,7 @@ mod fixed_point;
 mod indegree;
 mod listed;
 mod listing;
+mod mirrored;
 mod old;
 mod row_index;
 mod scale;
@@ -33,7 +34,7 @@ pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
 pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
 pub use entry::{ComputedWeights, TARGET_MASK, draw_counts};
 pub use fixed_point::FixedPointScale;
-pub use listed::listed_synapses;
+pub use listed::fold_listed;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 pub use old::{KNOWN_WIRINGS, wire_as_in};
 use ranvier_model::{ConnectionList, Network, Projection, Rule, SpatialRule};
@@ -42,14 +43,14 @@ pub use scale::{
     HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, heaviest_weight, incoming, rough_scale,
 };
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
-pub use table::{SynapseRecords, SynapseTable};
+pub use table::{SLICE_LANES, SynapseRecords, SynapseTable, TargetColumns, TargetOrder, TargetSlice};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};
 
 /// Where the synapses of a projection come from.
 pub enum Wiring<'a> {
     /// They are drawn in [`tiles`], whose rows can be made again at any time.
     Drawn(Tiling),
-    /// They are read by [`listed_synapses`], and have to be kept.
+    /// They are read by [`fold_listed`], and have to be kept.
     Listed(&'a ConnectionList),
     /// They depend on distance, and are drawn for each [`Patch`] of a [`SpatialWiring`], again at any time.
     Spatial(&'a SpatialRule),

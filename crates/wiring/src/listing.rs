@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{ConnectionList, Digest, ModelError, Network, NeuronId, Synapse};
+use ranvier_model::{ConnectionList, Digest, ModelError, Network, NeuronId, Symmetry, Synapse};
 use ranvier_simd::Instructions;
 
 use crate::batch::TileSynapse;
@@ -87,9 +87,9 @@ fn list(
             if source.is_some_and(|source| !sources.contains(&source)) {
                 continue;
             }
-            let source = source.map(|source| source - sources.start);
+            let sources = source.map(|source| source - sources.start..source - sources.start + 1);
             let all = Listing::new(level, network, seed, index, targets.clone(), scale);
-            Listing { source, method, ..all }
+            Listing { sources, method, ..all }
                 .emit_chunks(1, &mut |chunk| chunk.iter().copied().for_each(&mut emit))?;
         }
     }
@@ -97,7 +97,7 @@ fn list(
 }
 
 /// Takes synapses some at a time, and may reorder them.
-type Chunks<'a> = dyn FnMut(&mut [Synapse]) + 'a;
+pub(crate) type Chunks<'a> = dyn FnMut(&mut [Synapse]) + 'a;
 
 /// The synapses of one projection onto some neurons of its target population.
 pub struct Listing<'a> {
@@ -107,12 +107,12 @@ pub struct Listing<'a> {
     pub seed: u64,
     /// Into the network's projections.
     pub index: usize,
-    /// The index in its population of the only source that is wanted, if there is one.
-    source: Option<u32>,
+    /// The indices in their population of the only sources that are wanted, unless all are. Others may come too.
+    pub(crate) sources: Option<Range<u32>>,
     pub(crate) targets: Range<NeuronId>,
     /// That of the targets' sums.
     pub scale: FixedPointScale,
-    method: Method,
+    pub(crate) method: Method,
     /// The instructions that make them.
     pub level: Level,
     /// The tiles that hold its targets, if they have been drawn already.
@@ -133,7 +133,7 @@ impl<'a> Listing<'a> {
             network,
             seed,
             index,
-            source: None,
+            sources: None,
             targets,
             scale,
             method: Method::Kernels(Instructions::Best),
@@ -145,6 +145,14 @@ impl<'a> Listing<'a> {
     /// Hands over the synapses in chunks, from so many tiles `together`. If that is all of them, or there are no tiles and at most
     /// [`MOST_NEURONS`] targets, each chunk has all synapses of its sources, and later chunks have later sources.
     pub(crate) fn emit_chunks(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
+        match self.network.projections[self.index].symmetry {
+            Symmetry::None => self.emit_drawn(together, emit),
+            Symmetry::Mirrored | Symmetry::EachPairOnce => self.emit_symmetric(emit),
+        }
+    }
+
+    /// The same for just the synapses that the projection's rule gives, without any mirror images.
+    pub(crate) fn emit_drawn(&self, together: usize, emit: &mut Chunks) -> Result<(), ModelError> {
         match Wiring::of(self.network, &self.network.projections[self.index]) {
             Wiring::Drawn(tiling) => self.drawn(tiling, together, emit),
             Wiring::Listed(list) => self.listed(list, emit)?,
@@ -166,8 +174,7 @@ impl<'a> Listing<'a> {
             ),
         );
         let wanted = ends.targets.positions(&(self.targets.start - first..self.targets.end - first));
-        let own =
-            self.source.map_or(ends.sources.own(), |source| ends.sources.positions(&(source..source + 1)));
+        let own = self.sources.as_ref().map_or(ends.sources.own(), |sources| ends.sources.positions(sources));
         if wanted.is_empty() || own.is_empty() {
             return;
         }
@@ -247,16 +254,20 @@ impl<'a> Listing<'a> {
 
     fn listed(&self, list: &ConnectionList, emit: &mut Chunks) -> Result<(), ModelError> {
         let Self { network, seed, index, scale, .. } = *self;
-        // A plastic weight is rounded only when it is passed on.
-        let is_exact = network.projections[index].stdp().is_some();
         for part in self.parts(2 * MOST_NEURONS) {
             let mut synapses = listed_synapses(network, seed, index, list, part, scale)?;
-            for synapse in synapses.iter_mut().filter(|_| !is_exact) {
-                synapse.weight = scale.count(synapse.weight) as f64 * scale.quantum();
-            }
+            synapses.iter_mut().for_each(|synapse| self.round_listed(synapse));
             emit(&mut synapses);
         }
         Ok(())
+    }
+
+    /// Rounds the weight of a listed `synapse` to the quantum of the sums. A plastic weight is rounded only when it is passed on.
+    #[inline]
+    pub(crate) fn round_listed(&self, synapse: &mut Synapse) {
+        if self.network.projections[self.index].stdp().is_none() {
+            synapse.weight = self.scale.count(synapse.weight) as f64 * self.scale.quantum();
+        }
     }
 
     fn spatial(&self, emit: &mut Chunks) {
@@ -269,7 +280,7 @@ impl<'a> Listing<'a> {
         let count_of = weight_counts(projection, scale);
         for part in self.parts(MOST_NEURONS) {
             let targets = part.start - first..part.end - first;
-            if self.source.is_some_and(|source| !wiring.may_reach(source, &targets)) {
+            if self.sources.as_ref().is_some_and(|sources| !wiring.may_reach(sources, &targets)) {
                 continue;
             }
             let patch = wiring.patch(targets);
@@ -283,10 +294,12 @@ impl<'a> Listing<'a> {
                 emit(&mut Vec::from_iter(patch.defined_synapses().into_iter().map(shown)));
                 continue;
             }
-            let (only, mut chunk) = (|source: u32| Vec::from_iter(Some(source..source + 1)), Vec::new());
+            let (wanted, mut chunk) = (self.sources.clone().unwrap_or(0..u32::MAX), Vec::new());
             // Rows may be of any length, so each chunk has as many sources as the last one suggests.
             let mut count = FEWEST_SPATIAL_SOURCES;
-            for mut sources in self.source.map_or_else(|| patch.sources(), only) {
+            for mut sources in
+                patch.sources().iter().map(|it| it.start.max(wanted.start)..it.end.min(wanted.end))
+            {
                 while !sources.is_empty() {
                     let taken = count.min(sources.len());
                     let spikes = sources.by_ref().take(taken).map(|source| (source, 0));
@@ -303,7 +316,7 @@ impl<'a> Listing<'a> {
     }
 
     /// The targets, at `most` so many at a time.
-    fn parts(&self, most: u32) -> impl Iterator<Item = Range<NeuronId>> {
+    pub(crate) fn parts(&self, most: u32) -> impl Iterator<Item = Range<NeuronId>> {
         let starts = self.targets.clone().step_by(most as usize);
         starts.map(move |start| start..self.targets.end.min(start.saturating_add(most)))
     }

@@ -13,11 +13,11 @@ const LIST_MARGIN: f64 = 1.0 + 1e-9;
 /// A weight of so many quanta is right to one part in 10⁷.
 const QUANTA_FOR_SEVEN_DIGITS: f64 = 5e6;
 
-/// For each population, the indices of the projections that bring it spikes.
+/// For each population, the indices of the projections that bring it any input.
 pub fn incoming(network: &Network) -> Vec<Vec<usize>> {
     let mut incoming = vec![Vec::new(); network.populations.len()];
     for (index, projection) in network.projections.iter().enumerate() {
-        if network.carries_spikes(projection) {
+        if network.has_effect(projection) {
             incoming[projection.target].push(index);
         }
     }
@@ -66,6 +66,9 @@ pub fn rough_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
 /// The most events that a target with this `indegree` gets in a step, and the greatest weight of each, if `heaviest` is
 /// that of the synapses unless they learn.
 fn input(network: &Network, projection: &Projection, indegree: f64, heaviest: f64) -> (f64, f64) {
+    if projection.ignores_spikes() {
+        return (1.0, heaviest);
+    }
     let most_spikes = network.populations[projection.source].most_spikes_a_step();
     let heaviest = projection.stdp().map_or(heaviest, |stdp| stdp.w_max().abs());
     let greatest_factor = if projection.slots.is_empty() { 1.0 } else { SpikeFactor::GREATEST };

@@ -9,6 +9,7 @@
 //!
 //! Neither order depends on how the targets are cut into tables. Synapses that tie are the same in every respect.
 
+mod by_target;
 mod records;
 mod sorting;
 
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
 use ranvier_simd::hints::{self, FetchQueue};
 
+pub use self::by_target::{SLICE_LANES, TargetColumns, TargetOrder, TargetSlice};
 pub use self::records::SynapseRecords;
 use self::sorting::SortedRows;
 use crate::listing::Listing;
@@ -103,6 +105,16 @@ impl SynapseTable {
         })
     }
 
+    /// Moves the values of its synapses into [columns by target](TargetColumns). They are read and set as before, but more slowly.
+    /// Unless the slots have to `name` their synapses and sources, it saves the memory for that.
+    pub fn order_by_target(&mut self, name: bool) {
+        let mut columns = TargetColumns::new(self, self.records.bytes_each() / size_of::<f64>());
+        if !name {
+            (columns.order.synapses, columns.order.sources, columns.order.repeats) = Default::default();
+        }
+        self.records.move_values_to(columns);
+    }
+
     /// The memory that a table takes with so many `synapses` among so many `sources` and `targets`, without their state.
     pub fn bytes(synapses: f64, [sources, targets]: [f64; 2], has_one_delay: bool) -> f64 {
         synapses * if has_one_delay { 2.0 } else { 4.0 }
@@ -160,6 +172,11 @@ impl SynapseTable {
         (before(places.end) - before(places.start)) as usize
     }
 
+    /// Whether the target at a `place` has any synapses.
+    pub fn has_any_onto(&self, place: usize) -> bool {
+        self.count_onto(&(place..place + 1)) > 0
+    }
+
     /// How many of the places before this one have synapses.
     fn targets_before(&self, place: usize) -> usize {
         if self.onto_through.len() == self.neurons.len() {
@@ -197,17 +214,36 @@ impl SynapseTable {
         places: Range<usize>,
         value: impl Fn(&SynapseRecords, usize) -> f64,
     ) -> StateColumn {
+        self.save_with(name, places.clone(), |table, saved| table.copy_saved(places, saved, value))
+    }
+
+    /// The same, where the caller has to `fill` the column's values, perhaps in [parts](Self::copy_saved).
+    pub fn save_with(
+        &mut self,
+        name: &str,
+        places: Range<usize>,
+        fill: impl FnOnce(&Self, &mut [[u8; 8]]),
+    ) -> StateColumn {
         let len = self.count_onto(&places) * size_of::<f64>();
         let reused = self.last_saved.remove(name).and_then(|last| last.try_into_mut().ok());
         let mut bytes: Vec<u8> = reused.filter(|it| it.len() == len).map_or_else(|| zeros(len), Vec::from);
-        let saved = bytes.as_chunks_mut().0;
-        self.visit_saved(places.clone(), |_, synapse, position| {
-            hints::prefetch(saved, position + VALUES_A_LINE);
-            saved[position] = value(&self.records, synapse).to_le_bytes()
-        });
+        fill(self, bytes.as_chunks_mut().0);
         let column = StateColumn::of_lists(name, ElementType::F64, self.indegrees(places), bytes);
         self.last_saved.insert(name.to_owned(), column.values.clone());
         column
+    }
+
+    /// Fills the `saved` lists of some `places`, laid end to end, with a `value` of each synapse onto those.
+    pub fn copy_saved(
+        &self,
+        places: Range<usize>,
+        saved: &mut [[u8; 8]],
+        value: impl Fn(&SynapseRecords, usize) -> f64,
+    ) {
+        self.visit_saved(places, |_, synapse, position| {
+            hints::prefetch(saved, position + VALUES_A_LINE);
+            saved[position] = value(&self.records, synapse).to_le_bytes()
+        });
     }
 
     /// Gives up the memory that [`save`](Self::save) keeps for the next time.
@@ -257,9 +293,9 @@ impl SynapseTable {
     }
 }
 
-/// In large pages if they are many, since they are written all over at once.
-fn zeros<T: Clone + Default>(len: usize) -> Vec<T> {
-    let mut values = hints::with_huge_pages(len);
-    values.resize(len, T::default());
-    values
+/// In large pages if they are many, since they are written all over at once. Fresh pages are first touched by the threads that fill them.
+fn zeros(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    hints::advise_huge_pages(&mut bytes);
+    bytes
 }

@@ -4,7 +4,7 @@ from brian2 import set_device
 from brian2.devices.device import all_devices
 
 from ranvier._fronts import scripts
-from ranvier.brian2._device import StandIn
+from ranvier.brian2._device import StandaloneDevice
 
 
 def main() -> None:
@@ -16,7 +16,7 @@ def main() -> None:
     arguments = parser.parse_args()
     given = {name: getattr(arguments, name) for name in ("out", "seed", "threads")}
     options = {name: value for name, value in given.items() if value is not None}
-    all_devices["cpp_standalone"] = StandIn(options)
+    all_devices["cpp_standalone"] = StandaloneDevice(options)
     set_device("ranvier", **options)
     scripts.hand_over(arguments)
 

@@ -2,21 +2,32 @@
 
 from __future__ import annotations
 
+import ast
+import copy
 from collections.abc import Callable, Mapping
 from functools import cached_property
 from typing import Any
 
 import numpy as np
-from brian2 import Clock, Subgroup
+from brian2 import DEFAULT_FUNCTIONS, BinomialFunction, Clock, Function, Subgroup, TimedArray
 from brian2.codegen.translation import make_statements
-from brian2.core.variables import ArrayVariable
+from brian2.core.variables import ArrayVariable, Constant
 from brian2.utils.stringtools import get_identifiers
+
+from ranvier.brian2._errors import NotSupportedError, refusal
 
 # Brian's templates for code that runs in the course of a simulation. The others set and read values.
 TEMPLATES_OF_STEPS = {
     *("stateupdate", "threshold", "reset", "synapses", "synapses_push_spikes", "spikegenerator"),
-    *("spikemonitor", "statemonitor", "ratemonitor"),
+    *("spikemonitor", "statemonitor", "ratemonitor", "summed_variable"),
 }
+
+OWN, SOURCE, TARGET, ALL = "_idx", "_presynaptic_idx", "_postsynaptic_idx", "0"
+"""Brian's names for how an array is indexed: by the neuron or the synapse itself, by a synapse's source or
+target, or not at all, as a shared variable is."""
+
+BUILT_IN = dict(DEFAULT_FUNCTIONS)
+"""Brian's own functions. A script may replace them."""
 
 
 class Code:
@@ -27,7 +38,7 @@ class Code:
 
     Attributes:
         variables: What each name in the code stands for.
-        indices: For each name, that of the array by which it is indexed, or `_idx` or `0`.
+        indices: For each name, that of the array by which it is indexed, or `OWN` or `ALL`.
     """
 
     def __init__(self, arguments: Mapping[str, Any], compile_for_numpy: Callable[[], Any]) -> None:
@@ -36,6 +47,7 @@ class Code:
         self.indices: Mapping[str, str] = arguments["variable_indices"]
         self._text = arguments["abstract_code"][None]
         self._unconditional = arguments["override_conditional_write"] or ()
+        self._summed = (arguments["template_kwds"] or {}).get("_target_var")
         self._compile_for_numpy = compile_for_numpy
 
     @cached_property
@@ -62,6 +74,57 @@ class Code:
         conditions = {self.condition_of(name) for name in self.written} - {None}
         return conditions | {self.variables[it] for it in self.read + self.written}
 
+    @cached_property
+    def draws(self) -> bool:
+        """Whether it draws random numbers."""
+        return any(self._draws(it) for it in self.statements)
+
+    @cached_property
+    def needs_numpy(self) -> bool:
+        """Whether it calls a function that is written in Python, or `poisson` with a mean that varies."""
+        for statement in self.statements:
+            for name in get_identifiers(statement.expr):
+                function = self.variables.get(name)
+                is_ours = function is BUILT_IN.get(name) or isinstance(
+                    function, TimedArray | BinomialFunction
+                )
+                if isinstance(function, Function) and not is_ours:
+                    return True
+            for call in (it for it in ast.walk(parse(statement.expr)) if isinstance(it, ast.Call)):
+                if ast.unparse(call.func) == "poisson" and self._varies(ast.unparse(call.args[0])):
+                    return True
+        return False
+
+    def only(self, places: list[int]) -> Code:
+        """Return code with the statements at these places, and those that set the temporaries they need."""
+        kept: list[Any] = []
+        needed: set[str] = set()
+        for place, statement in reversed(list(enumerate(self.statements))):
+            if place in places or (statement.var in needed and not self.is_array(statement.var)):
+                kept.insert(0, statement)
+                needed |= get_identifiers(statement.expr)
+        part = copy.copy(self)
+        for name in "written", "read", "used", "draws", "needs_numpy":
+            vars(part).pop(name, None)
+        part.statements = kept
+        return part
+
+    def shares_draws_with(self, other: Code) -> bool:
+        """Tell whether two parts of some code need the same random numbers."""
+        return any(self._draws(it) and any(it is its for its in other.statements) for it in self.statements)
+
+    def only_adds_to(self, array: Any) -> bool:
+        """Tell whether it changes an array only by `+=` and `-=`, and does not read it."""
+        operators = {it.op for it in self.statements if self.variables.get(it.var) is array}
+        is_read = any(self.variables[it] is array for it in self.read)
+        return bool(operators) and operators <= {"+=", "-="} and not is_read
+
+    def is_linked(self, name: str, group: Any, end: str = OWN) -> bool:
+        """Tell whether an array is other than each neuron's own, for a group that is indexed by `end`."""
+        array = self.variables[name]
+        is_in_place = array.scalar or self.indices[name] in (end, "_sub_idx")
+        return not clock_of(array) and not (array.owner.name == group.name and is_in_place)
+
     def is_array(self, name: str) -> bool:
         """Tell whether a name stands for a variable with a state, and not for a constant or a temporary."""
         return isinstance(self.variables.get(name), ArrayVariable)
@@ -69,7 +132,39 @@ class Code:
     def condition_of(self, name: str) -> Any:
         """Return the variable that must be true for an assignment to take effect, if there is one."""
         condition = getattr(self.variables.get(name), "conditional_write", None)
-        return None if condition is None or condition.name in self._unconditional else condition
+        if condition is None or condition.name in self._unconditional:
+            return None
+        if (
+            self.variables[condition.name] is not condition
+            or self.indices[condition.name] != self.indices[name]
+        ):
+            raise self.mixed_up_refractoriness()
+        return condition
+
+    def mixed_up_refractoriness(self) -> NotSupportedError:
+        """Return the error for code in which Brian's name `not_refractory` would stand for two neurons."""
+        problem = (
+            "it uses another neuron's variable that is (unless refractory), so Brian would test or set "
+            "whether the wrong neuron is refractory"
+        )
+        return refusal(self.owner, problem, "copy that variable with run_regularly, and use the copy")
+
+    def _draws(self, statement: Any) -> bool:
+        functions = (self.variables.get(it) for it in get_identifiers(statement.expr))
+        return any(isinstance(it, Function) and not it.stateless for it in functions)
+
+    def _varies(self, expression: str) -> bool:
+        """Tell whether an expression depends on more than constants and the length of the step."""
+        for name in get_identifiers(expression):
+            variable, settings = self.variables.get(name), [it for it in self.statements if it.var == name]
+            if settings and not self.is_array(name):
+                if len(settings) > 1 or self._varies(settings[0].expr):
+                    return True
+            elif not (
+                isinstance(variable, Constant) or name == "dt" or getattr(variable, "stateless", False)
+            ):
+                return True
+        return False
 
     def before_run(self) -> None:
         """Have Brian raise its errors for wrong statements, and for synapses that were never connected."""
@@ -85,8 +180,13 @@ class Code:
     def __call__(self) -> Any:
         """Run it once in the script's process, as for `StateMonitor.record_single_timestep`."""
         # NumPy's code holds on to the arrays, so it would not ask for their present values by itself.
-        for variable in self.used:
-            variable.get_value()
+        arrays = self.used | {it for name, it in self.variables.items() if name.endswith("space")}
+        if self.template == "statemonitor":
+            arrays.add(self.owner.variables["N"])
+        if self.template == "summed_variable":
+            arrays.add(self._summed)
+        for array in sorted(arrays, key=lambda it: (it.owner.name, it.name)):
+            array.get_value()
         return self._for_numpy()
 
     @cached_property
@@ -97,6 +197,16 @@ class Code:
 def whole_group(group: Any) -> Any:
     """Return the group that a subgroup is a part of. Any other group is returned as it is."""
     return group.source if isinstance(group, Subgroup) else group
+
+
+def group_at(synapses: Any, end: str) -> Any:
+    """Return the whole group at an end of some synapses."""
+    return whole_group(synapses.source if end == SOURCE else synapses.target)
+
+
+def parse(expression: str) -> ast.expr:
+    """Return the tree of an expression."""
+    return ast.parse(expression.strip(), mode="eval").body
 
 
 def clock_of(variable: Any) -> Any:

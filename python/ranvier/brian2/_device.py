@@ -10,7 +10,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from brian2 import Synapses, check_units, have_same_dimensions, second, set_device
+from brian2 import Network, Synapses, check_units, have_same_dimensions, second, set_device
 from brian2.codegen.runtime.numpy_rt import NumpyCodeObject
 from brian2.core.namespace import get_local_namespace
 from brian2.core.variables import VariableView
@@ -51,6 +51,7 @@ class RanvierDevice(RuntimeDevice):
         self._simulation_key: object = None
         self._segments: dict[str | None, int] = {}
         self._first_store: str | None = None
+        self._run: NetworkRun | None = None
 
     def activate(self, build_on_run: bool = True, **options: Any) -> None:
         """Take the options of `set_device`. Each `run` is simulated at once, whatever `build_on_run` is."""
@@ -68,6 +69,8 @@ class RanvierDevice(RuntimeDevice):
         """The store of the last `run`, as Ranvier reads it."""
         if self._simulation is None:
             raise UsageError("nothing has been simulated yet; call `run` first")
+        if self._run:
+            self._run.catch_up()
         return self._simulation.results
 
     @property
@@ -111,9 +114,24 @@ class RanvierDevice(RuntimeDevice):
         if profile:
             fix = "leave out `profile`, and read get_device().results.timing()"
             raise refusal(None, "the code of all objects runs as one, so it cannot be timed apart", fix)
-        run = NetworkRun(self, network, duration, report, report_period)
-        run.run(get_local_namespace(level + 3) if namespace is None else namespace)
+        self._refuse_during_a_run("run")
+        run = self._run = NetworkRun(self, network, duration, report, report_period)
+        try:
+            run.run(get_local_namespace(level + 3) if namespace is None else namespace)
+        finally:
+            self._run = None
         self._last_run_time, self._last_run_completed_fraction = run.wall_s, run.completed
+
+    def network_store(self, network: Any, *arguments: Any, **named: Any) -> None:
+        """Stand in for `Network.store`, which a `network_operation` may call."""
+        if self._run:
+            self._run.catch_up()
+        Network.store.original_function(network, *arguments, **named)
+
+    def network_restore(self, network: Any, *arguments: Any, **named: Any) -> None:
+        """Stand in for `Network.restore`."""
+        self._refuse_during_a_run("restore")
+        Network.restore.original_function(network, *arguments, **named)
 
     def simulate(self, translation: Translation) -> Simulation:
         """Begin the simulation of a model, on the processes of the last one if the options are the same."""
@@ -148,6 +166,7 @@ class RanvierDevice(RuntimeDevice):
         level: int = 0,
     ) -> None:
         """Stand in for `Synapses.connect`."""
+        self._refuse_during_a_run("connect")
         arguments = {"condition": condition, "i": i, "j": j, "p": p, "n": n}
         namespace = get_local_namespace(level + 2) if namespace is None else namespace
         pairs = None if synapses._connect_called else pairs_of(synapses, arguments, namespace)
@@ -223,6 +242,10 @@ class RanvierDevice(RuntimeDevice):
         is_of_step = arguments["template_name"] in TEMPLATES_OF_STEPS
         return Code(arguments, compile_for_numpy) if is_of_step else compile_for_numpy()
 
+    def _refuse_during_a_run(self, call: str) -> None:
+        if self._run:
+            raise refusal(None, f"{call} is called during a run", "call it between two runs")
+
     def _unlisted_rule(self, array: Any) -> Rule | None:
         rule = self._rules.get(array)
         return rule if rule and not rule.is_listed and not self.on_access else None
@@ -241,7 +264,7 @@ class RanvierDevice(RuntimeDevice):
         return {name: it for name, it in options.items() if name not in ("out", "seed")}
 
 
-class StandIn(Device):
+class StandaloneDevice(Device):
     """Takes the place of another device, and chooses Ranvier's when a script asks for that."""
 
     def __init__(self, options: dict[str, Any]) -> None:

@@ -9,12 +9,13 @@ from itertools import count
 from typing import Any
 
 import numpy as np
-from brian2 import DEFAULT_FUNCTIONS, BinomialFunction, Function, TimedArray
+from brian2 import BinomialFunction, Function, TimedArray
 from brian2.codegen.runtime.numpy_rt import NumpyCodeObject
 from brian2.core.variables import Constant
 from brian2.parsing.rendering import NumpyNodeRenderer
 from brian2.utils.stringtools import get_identifiers
 
+from ranvier.brian2._code import BUILT_IN, parse
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._terms import Program, Term, choice, form, number
 
@@ -27,17 +28,11 @@ _NEGLIGIBLE_CHANCE = 2.0**-34
 # A count is drawn by a comparison for each value that it can have.
 _MOST_COUNTED = 1000
 
-_BUILT_IN = dict(DEFAULT_FUNCTIONS)
 _OPERATORS: dict[type, str] = {
     **{ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.FloorDiv: "//", ast.Mod: "%"},
     **{ast.Pow: "**", ast.USub: "-", ast.UAdd: "+", ast.Not: "not ", ast.And: "and", ast.Or: "or"},
     **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="},
 }
-
-
-def parse(expression: str) -> ast.expr:
-    """Return the tree of an expression."""
-    return ast.parse(expression.strip(), mode="eval").body
 
 
 class Translator:
@@ -129,12 +124,12 @@ class Translator:
         function = self._variables[name]
         if isinstance(function, BinomialFunction):
             return self._binomial(function)
-        if function is _BUILT_IN["poisson"]:
+        if function is BUILT_IN["poisson"]:
             return self._poisson(nodes[0])
         arguments = [self.term(it) for it in nodes]
         if isinstance(function, TimedArray):
             return self._look_up(function, *arguments)
-        if function is not _BUILT_IN.get(name):
+        if function is not BUILT_IN.get(name):
             fix = "write its formula as a subexpression in the equations, or give its values as a TimedArray"
             raise refusal(self._runner, f"{name}() is written in Python or C, which ranks cannot run", fix)
         if name in ("rand", "randn"):
@@ -225,7 +220,7 @@ def is_known(expression: str, variables: Mapping[str, Any], values: Mapping[str,
         or (
             isinstance(it, Function)
             and it.stateless
-            and (it is _BUILT_IN.get(name) or isinstance(it, TimedArray))
+            and (it is BUILT_IN.get(name) or isinstance(it, TimedArray))
         )
         for name in get_identifiers(expression)
     )

@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier.brian2._code import whole_group
 from ranvier.brian2._errors import refusal
+from ranvier.brian2._tasks import firing_group
 from ranvier.brian2._wiring import Wiring
 
 _LET_THEM_ARRIVE = (
@@ -66,10 +66,10 @@ def spikes_to_repeat(
             if pathway.queue.fingerprint != wiring.fingerprint(pathway):
                 problem = "the synapses, their delays or dt have changed while spikes were on their way"
                 raise refusal(wiring.synapses, problem, _LET_THEM_ARRIVE)
-            of_group.setdefault(whole_group(pathway.source).name, []).append(pathway.queue.spikes)
+            of_group.setdefault(firing_group(pathway).name, []).append(pathway.queue.spikes)
     repeated, deaf = {name: np.unique(np.concatenate(it), axis=0) for name, it in of_group.items()}, {}
     for pathway, wiring in pathways:
-        if (spikes := repeated.get(whole_group(pathway.source).name)) is None:
+        if (spikes := repeated.get(firing_group(pathway).name)) is None:
             continue
         queue = pathway.queue
         if np.array_equal(queue.among(spikes, wiring.longest_delay(pathway)), queue.spikes):

@@ -8,7 +8,6 @@ import numpy as np
 from brian2.core.variables import ArrayVariable
 from numpy.typing import NDArray
 
-from ranvier.brian2._plastic import PlasticSynapses
 from ranvier.brian2._populations import Indices, Population, Probe
 from ranvier.brian2._schedule import Timeline, ticks_between
 from ranvier.reading import Run
@@ -37,7 +36,7 @@ class Recorder:
 
     def __init__(self, monitor: Any, timeline: Timeline) -> None:
         self._monitor, self._timeline = monitor, timeline
-        self._phase, self._period = timeline.schedule.phase(monitor), timeline.schedule.period(monitor.clock)
+        self._phase, self._period = monitor.phase, timeline.schedule.period(monitor.clock)
         self._next = timeline.first(self._phase)
         own = (it for it in monitor.variables.values() if isinstance(it, ArrayVariable))
         self.arrays = [it for it in own if it.owner.name == monitor.name]
@@ -64,46 +63,14 @@ class Recorder:
             variables[name].get_value()[before:] = values
 
 
-class SynapseRecorder(Recorder):
-    """For a `StateMonitor` of synapses. `plastic` is `None` if they do not learn."""
-
-    def __init__(self, monitor: Any, plastic: PlasticSynapses | None, timeline: Timeline) -> None:
-        super().__init__(monitor, timeline)
-        self._rows = monitor.record.astype(np.int64)
-        arrays = {name: monitor.source.variables[name] for name in sorted(monitor.record_variables)}
-        self._arrays = {
-            name: (it, plastic if plastic and it in plastic.state else None) for name, it in arrays.items()
-        }
-        for array, owner in self._arrays.values():
-            if owner:
-                owner.trace(array, self._rows, trace_indices(monitor, timeline))
-
-    def _append(self, records: Records, steps: Indices) -> None:
-        indices, rows = trace_indices(self._monitor, self._timeline), self._rows
-        columns = {
-            name: owner.traces(records.results, array, rows, indices) if owner else array.get_value()[rows]
-            for name, (array, owner) in self._arrays.items()
-        }
-        self._extend(len(steps), columns | {"t": self._times(steps)})
-
-
-def trace_indices(monitor: Any, timeline: Timeline) -> Indices:
-    """Return the engine's steps at whose end a monitor of synapses has its samples.
-
-    A sample lags by a step. So one from the step that fires shows the synapses just before the delivery.
-    """
-    schedule = timeline.schedule
-    steps = ticks_between(timeline.begin.step, timeline.end, schedule.period(monitor.clock))
-    is_after_delivery = schedule.phase(monitor) > schedule.fire_phase
-    return np.asarray(timeline.index(steps + is_after_delivery, schedule.fire_phase))
-
-
 class GroupRecorder(Recorder):
     """For a monitor of neurons."""
 
     def __init__(self, monitor: Any, population: Population, timeline: Timeline) -> None:
         super().__init__(monitor, timeline)
-        self._population, self._start, self._stop = population.name, monitor.source.start, monitor.source.stop
+        # Unfolded synapses are a group with no `start`.
+        self._population, self._start = population.name, getattr(monitor.source, "start", 0)
+        self._stop = self._start + len(monitor.source)
 
     def _spikes(self, records: Records, steps: Indices) -> tuple[Indices, Indices]:
         """Return the steps of the source's spikes, and their neurons within the source."""

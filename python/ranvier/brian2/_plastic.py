@@ -1,21 +1,26 @@
-"""Synapses whose variables change at spikes: their projections, and the exchange of their values."""
+"""Synapses that need a synapse model: their projections, and the exchange of their values."""
 
 from __future__ import annotations
 
 import math
+from collections.abc import Iterator
 from functools import cache, cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier.brian2._bounds import bound_on_additions
+from ranvier.brian2._code import SOURCE, TARGET
 from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._learning import LearningRule
+from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import Receptors, Sum
-from ranvier.brian2._rules import order_by
+from ranvier.brian2._rules import order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
+from ranvier.brian2._tasks import Kind, Task
 from ranvier.brian2._terms import Term, both, form, number
-from ranvier.brian2._wiring import SOURCE, TARGET, Wiring
+from ranvier.brian2._wiring import Wiring
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -29,13 +34,23 @@ class _Projection(NamedTuple):
     rows: NDArray[np.int64] | None
 
 
+class _Trace(NamedTuple):
+    """Brian's numbers of the synapses whose variable the engine records, and the steps between samples."""
+
+    rows: NDArray[np.int64]
+    interval: int
+
+
 class PlasticSynapses:
-    """The projections for those pathways of one `Synapses` object that learn.
+    """The projections for the synapse model of one `Synapses` object.
 
     A synapse of the engine passes on one weight. So there is a copy of the synapses for each variable of the
     target that they add to. All copies learn the same.
 
     Args:
+        source: The population at which they begin.
+        receptors: Those of the population at which they end.
+        changing: The arrays that the engine or the script changes in the course of the run.
         deaf: For so many of Brian's steps the spikes of the source do nothing.
 
     Attributes:
@@ -43,17 +58,22 @@ class PlasticSynapses:
     """
 
     def __init__(
-        self, pathways: list[Any], wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
+        self,
+        wiring: Wiring,
+        source: Population,
+        receptors: Receptors,
+        timeline: Timeline,
+        changing: set[Any],
+        deaf: int,
     ) -> None:
         self._wiring, self._timeline, self.synapses = wiring, timeline, wiring.synapses
         target = receptors.population
-        self._learning = learning = LearningRule(pathways, wiring, target, timeline, deaf)
+        self._learning = learning = LearningRule(wiring, source, target, timeline, changing, deaf)
         self.state, self.program = learning.state, learning.program
         self._delays = wiring.delays(learning.before[0]) if learning.before else 0
         self._copies: list[list[_Projection]] = []
-        self._traced: dict[str, NDArray[np.int64]] = {}
-        self._trace_interval = 0
-        # The variables whose values differ. The projection's weights bring the first, which is quicker.
+        self._traced: dict[str, _Trace] = {}
+        # The variables whose values differ. The projection's weights bring the first, which a rule can draw.
         self._unlike = {name: it for name, it in learning.initial.items() if differ(it)}
         self._is_rule = bool(wiring.rule) and not np.ndim(self._delays)
         self._is_rule &= all(isinstance(it, Distribution) for it in self._unlike.values())
@@ -61,43 +81,51 @@ class PlasticSynapses:
             if isinstance(values, Distribution) and not self._is_rule:
                 self._unlike[name] = self.synapses.variables[name.removesuffix("_")].get_value().copy()
 
-        self._outputs: list[tuple[Sum | str, Term]] = []
+        self._outputs: list[tuple[Sum | str | None, Term | None]] = []
         for array, passed in learning.passed.items():
             pathway = next(it for it in learning.before if array in it.codeobj.used)
             target.receiving.add(array)
             gate, condition = target.gate(pathway, deaf), array.conditional_write
             allows = None if condition is None else target.present(condition, pathway)
-            receptor = receptors.sum(target.present(array, pathway), number(1), both(gate, allows) or gate)
-            receptor.make_room_for([0, learning.bound_of(array)])
-            self._outputs.append((receptor, passed))
-        if not self._outputs:
+            addition = target.present(array, pathway), number(1), both(gate, allows) or gate
+            self._outputs.append(
+                (
+                    receptors.sum(
+                        *addition, [0, bound_on_additions(array, learning.tasks, wiring, timeline)]
+                    ),
+                    passed,
+                )
+            )
+        if not self._outputs and learning.has_sums:
+            self._outputs.append((None, None))
+        elif not self._outputs:
             unused = target.program.scratch().text
             self._outputs.append((target.add_receptor(lambda: f"{unused} += weight"), number(0)))
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
-        wiring, stride = self._wiring, self._timeline.schedule.stride
+        wiring = self._wiring
         parts = [(self._delays, None)] if self._is_rule else self._parts()
         weights: Any = 1
-        from_weights = []
+        from_weights = {}
         for name, values in list(self._unlike.items())[:1]:
             if isinstance(values, Distribution):
                 unit, weights = values.unit, values.mapped(1 / values.unit)
             else:
                 unit = math.ldexp(1, math.frexp(np.max(np.abs(np.float64(values))))[1])
                 weights = values / unit
-            from_weights.append(f"{name} = w * {unit!r}")
+            from_weights[name] = f"w * {unit!r}"
         for nth, (receptor, passed) in enumerate(self._outputs):
-            if isinstance(receptor, Sum):
+            if isinstance(receptor, Sum) and passed:
                 passed, receptor = form("{} / {}", passed, receptor.scale), receptor.name
             definition = self._learning.synapse_model(
-                f"{self.synapses.name}_model{nth}", passed, from_weights
+                f"{self.synapses.name}_model{nth}", passed, from_weights, with_sums=not nth
             )
             self._copies.append([])
             for delay, rows in parts:
-                keys: dict[str, Any] = {"delay": (stride * delay + 1) * model.dt, "receptor": receptor}
+                keys = self._learning.delay_keys(delay)
+                keys |= {"receptor": receptor} if receptor else {}
                 keys |= {"weight": weights[rows] if isinstance(weights, np.ndarray) else weights}
-                keys |= {"axonal_delay": stride * delay * model.dt} if delay else {}
                 if not nth and (traces := self._traces_among(rows)):
                     keys["record"] = {"weights": traces}
                 self._copies[-1].append(_Projection(len(model._tree["projections"]), rows))
@@ -107,42 +135,58 @@ class PlasticSynapses:
                 else:
                     pairs = FromArrays(wiring.neurons(SOURCE)[rows], wiring.neurons(TARGET)[rows])
                     source, target = (wiring.group(it).name for it in (SOURCE, TARGET))
-                    model.connect(source, target, pairs, synapse_model=definition, **keys)
+                    others = (it for it in self._unlike.items() if it[0] not in from_weights)
+                    initial = {name: values[rows].astype(np.float64) for name, values in others}
+                    model.connect(source, target, pairs, synapse_model=definition, initial=initial, **keys)
 
     def has(self, place: int) -> bool:
         """Tell whether the projection at a place in the model is one of its own."""
         return any(it.place == place for copy in self._copies for it in copy)
 
-    def trace(self, array: Any, rows: NDArray[np.int64], indices: NDArray[np.int64]) -> None:
-        """Have the engine record an array for some synapses, after its steps with these `indices`."""
-        name = self.state[array]
-        self._traced[name] = np.union1d(self._traced.get(name, rows), rows)
-        self._trace_interval = math.gcd(self._trace_interval, *(indices[:2] + 1).tolist())
+    def recorded_by(self, monitor: Task) -> dict[str, str]:
+        """Return the engine's variable for each of a monitor's that changes."""
+        if monitor.kind is Kind.PROBE:
+            return self._learning.probes[monitor]
+        arrays = {name: self.synapses.variables[name] for name in sorted(monitor.record_variables)}
+        return {name: self.state[it] for name, it in arrays.items() if it in self.state}
 
-    def traces(self, run: Run, array: Any, rows: NDArray[np.int64], indices: NDArray[np.int64]) -> Any:
-        """Return what that has recorded, with a row for each step and a column for each synapse."""
-        values, model = np.empty((len(indices), len(rows))), run.model
-        sources, targets = (
-            self._wiring.neurons(end)[rows] + model.populations[self._wiring.group(end).name].first
-            for end in (SOURCE, TARGET)
-        )
-        for place, own in self._copies[0]:
-            if len(columns := np.arange(len(rows)) if own is None else np.flatnonzero(np.isin(rows, own))):
-                found = run.weight_traces(projection=place, variable=self.state[array])
-                pairs = found.target.astype(np.int64) << 32 | found.source
-                wanted = targets[columns].astype(np.int64) << 32 | sources[columns]
-                samples = np.searchsorted(found.times, (indices + 0.5) * model.dt)
-                values[:, columns] = found.weights[np.ix_(samples, np.searchsorted(pairs, wanted))]
+    def trace_interval(self, name: str) -> int:
+        """Return the steps between the engine's samples of a variable, or 0 if it takes none."""
+        return self._traced[name].interval if name in self._traced else 0
+
+    def trace(self, name: str, rows: NDArray[np.int64], interval: int) -> None:
+        """Have the engine record a variable also for these synapses, and for all at this interval."""
+        self._traced[name] = _Trace(np.union1d(self._traced.get(name, (rows,))[0], rows), interval)
+
+    def traces(self, run: Run, name: str, rows: NDArray[np.int64], indices: NDArray[np.int64]) -> Any:
+        """Return what it has recorded after some steps, with a column for each of some synapses."""
+        values, dt_ms = np.empty((len(indices), len(rows))), self._timeline.dt_ms
+        start, stop = float(indices[0] * dt_ms), float((indices[-1] + 1) * dt_ms)
+        for place, columns in self._projections_of(rows):
+            found = run.weight_traces(projection=place, variable=name, start=start, stop=stop)
+            samples = np.searchsorted(found.times, (indices + 0.5) * dt_ms)
+            values[:, columns] = found.weights[np.ix_(samples, self._places(run.model, found, rows[columns]))]
         return values
 
-    def begin(self, simulation: Simulation) -> None:
-        """Give a simulation at time 0 the values that differ between synapses."""
-        for name, values in list(self._unlike.items())[1:]:
-            self._set(simulation, name, values)
+    def values(self, simulation: Simulation, name: str, rows: NDArray[np.int64]) -> Any:
+        """Return the present values of a variable for some synapses."""
+        values, model = np.empty(len(rows)), simulation.model
+        for place, columns in self._projections_of(rows):
+            source, target = (
+                model.populations[self._wiring.group(it).name][
+                    np.unique(self._wiring.neurons(it)[rows[columns]])
+                ]
+                for it in (SOURCE, TARGET)
+            )
+            found = simulation.weights(source, target, projection=place, variable=name)
+            values[columns] = found.weight[self._places(model, found, rows[columns])]
+        return values
 
     def give(self, simulation: Simulation, array: Any) -> None:
         """Give a simulation the present values of an array."""
-        self._set(simulation, self.state[array], array.get_value())
+        for place, rows in (it for copy in self._copies for it in copy):
+            ordered = array.get_value()[self._all_rows if rows is None else rows].astype(np.float64)
+            simulation.set_weights(ordered, projection=place, variable=self.state[array])
 
     def take(self, simulation: Simulation, *arrays: Any) -> None:
         """Fill arrays with the engine's values."""
@@ -164,22 +208,36 @@ class PlasticSynapses:
     def _parts(self) -> list[tuple[int, Any]]:
         """Part the synapses so that each projection has one delay, and joins no two neurons twice."""
         sources, targets, rows = self._wiring.neurons(SOURCE), self._wiring.neurons(TARGET), self._all_rows
-        places = np.arange(len(rows))
-        is_new = np.append(True, (np.diff(sources[rows]) != 0) | (np.diff(targets[rows]) != 0))
-        repeats = places - np.maximum.accumulate(np.where(is_new, places, 0))
+        repeats = ranks_among_equals(sources[rows], targets[rows])
         delays = np.broadcast_to(self._delays, len(rows))[rows]
         order = order_by(delays, repeats)
         firsts = np.flatnonzero((np.diff(delays[order]) != 0) | (np.diff(repeats[order]) != 0)) + 1
         return [(int(delays[it[0]]), rows[it]) for it in np.split(order, firsts)]
 
+    def _projections_of(self, rows: NDArray[np.int64]) -> Iterator[tuple[int, NDArray[np.int64]]]:
+        """Yield the place of each projection that has any of some synapses, and which of them it has."""
+        for place, own in self._copies[0]:
+            if len(columns := np.arange(len(rows)) if own is None else np.flatnonzero(np.isin(rows, own))):
+                yield place, columns
+
+    def _places(self, model: Model, found: Any, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return where some synapses are among those that the engine has `found` in their projection."""
+        sources, targets = (
+            self._wiring.neurons(it)[rows].astype(np.int64)
+            + model.populations[self._wiring.group(it).name].first
+            for it in (SOURCE, TARGET)
+        )
+        return np.searchsorted(found.target.astype(np.int64) << 32 | found.source, targets << 32 | sources)
+
     def _traces_among(self, rows: NDArray[np.int64] | None) -> list[dict[str, Any]]:
         """Spell what a projection with these synapses has to record. That may be more than is wanted."""
-        interval, traces = self._trace_interval * self._timeline.dt_ms, []
-        for name, traced in self._traced.items():
+        traces = []
+        for name, (traced, steps) in self._traced.items():
             if len(own := traced if rows is None else traced[np.isin(traced, rows)]):
                 sources, targets = (
                     np.unique(self._wiring.neurons(it)[own]).tolist() for it in (SOURCE, TARGET)
                 )
+                interval = steps * self._timeline.dt_ms
                 traces.append(
                     {"variable": name, "sources": sources, "targets": targets, "interval": interval}
                 )
@@ -188,11 +246,6 @@ class PlasticSynapses:
     @cached_property
     def _all_rows(self) -> NDArray[np.int64]:
         return order_by(self._wiring.neurons(TARGET), self._wiring.neurons(SOURCE))
-
-    def _set(self, simulation: Simulation, name: str, values: NDArray[Any]) -> None:
-        for place, rows in (it for copy in self._copies for it in copy):
-            ordered = values[self._all_rows if rows is None else rows].astype(np.float64)
-            simulation.set_weights(ordered, projection=place, variable=name)
 
 
 def _weights(source: Simulation | Run, place: int, variable: str) -> NDArray[np.float64]:

@@ -6,6 +6,7 @@ and reset become the model's `update`, so every method and every order of the sc
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -13,10 +14,12 @@ import numpy as np
 from brian2 import Subgroup
 from numpy.typing import NDArray
 
-from ranvier.brian2._code import clock_of
+from ranvier.brian2._code import ALL, clock_of
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator
+from ranvier.brian2._links import Link
 from ranvier.brian2._schedule import Timeline
+from ranvier.brian2._tasks import Task
 from ranvier.brian2._terms import Program, Term, both, choice, form, number, variable
 from ranvier.equations import NeuronModel
 from ranvier.model import Model
@@ -24,6 +27,8 @@ from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled
 
 Indices = NDArray[np.int64]
+
+_LARGEST_PARAMETER = 1e15
 
 
 class Probe(NamedTuple):
@@ -45,23 +50,30 @@ class Population:
     Receptors are added first, and then the code of the group in the order in which the engine runs it.
 
     Args:
-        group: A whole `NeuronGroup`, `PoissonGroup` or `SpikeGeneratorGroup`.
+        group: A whole group of neurons or of spike sources, unfolded `Synapses`, or a `Relay`.
         changing: The arrays that change in the course of the run. The others become constants.
+        population_of: Gives the population of another group.
 
     Attributes:
         state: The engine's name for each of the group's arrays that it holds as a variable.
         fixed: The arrays whose present values are built into the model.
         given_spikes: Pairs of the engine's step indices and the neurons that have to fire then.
+        links: The projections that bring it the values of other populations.
     """
 
-    def __init__(self, group: Any, timeline: Timeline, changing: set[Any]) -> None:
+    def __init__(
+        self, group: Any, timeline: Timeline, changing: set[Any], population_of: Callable[[Any], Population]
+    ) -> None:
         self.group, self.name, self.size = group, str(group.name), len(group)
         self._timeline, self._changing, self.program = timeline, changing, Program()
         self.program.equations.append("index = t_in_timesteps : 1 (constant over dt)")
         self.state: dict[Any, str] = {}
         self.fixed: set[Any] = set()
         self.given_spikes: list[tuple[Indices, Indices]] = []
-        self.keeps_spikes = False
+        self.keeps_spikes, self._population_of = False, population_of
+        self.links: list[Link] = []
+        # The engine's variables that stand for none of Brian's, by what they are for.
+        self._helpers: dict[object, Term] = {}
         self._params: dict[str, Any] = {}
         self._receptors: list[Callable[[], str]] = []
         self._probes: list[Probe] = []
@@ -72,55 +84,116 @@ class Population:
 
     def gate(self, runner: Any, skipped: int = 0) -> Term:
         """Return the condition under which an object runs in the engine's present step."""
-        phase = self._timeline.schedule.phase(runner)
+        phase = runner.phase
         return self.program.named(self._timeline.gate(Term("index"), phase, runner.clock, skipped))
 
     def present(self, array: Any, runner: Any) -> Term:
         """Return the value of an array, as a receptor for the object `runner` sees it."""
         if clock_of(array):
-            phase = self._timeline.schedule.phase(runner)
+            phase = runner.phase
             return self.program.named(self._timeline.time(array, Term("index"), phase))
-        if array.owner.name != self.name or (not array.scalar and array.size != self.size):
-            problem = f"{array.name} is not a variable of the neurons of {self.name}"
-            raise refusal(runner, problem, "use only the group's own variables")
         is_whole = np.dtype(array.dtype).kind in "biu"
         if array in self._changing:
             return variable(self._held(array), is_whole=is_whole)
         if array.name == "i":
             return Term("i", is_whole=True)
         self.fixed.add(array)
-        values = array.get_value()
-        if (values == values[0]).all():
-            return number(values[0])
-        self.program.params[f"{array.name}_"], self._params[f"{array.name}_"] = 0, values.astype(np.float64)
-        return Term(f"{array.name}_", is_whole=is_whole)
+        return self._parameter(f"{array.name}_", array.get_value())
+
+    def linked(self, task: Task, name: str) -> Term:
+        """Return a variable of other neurons, as it was at the end of the engine's last step."""
+        code = task.codeobj
+        array, index = code.variables[name], code.indices[name]
+        indexer = index if index in (ALL, task.end, "_sub_idx") else code.variables[index]
+        if (key := (array, indexer)) in self._helpers:
+            return self._helpers[key]
+        if isinstance(indexer, str):
+            sources = np.zeros(self.size, np.int64) if index == ALL else np.arange(self.size)
+        elif indexer in self._timeline.schedule.written:
+            raise refusal(task, f"the index of the linked variable {name} changes", "keep it constant")
+        else:
+            self.fixed.add(indexer)
+            sources = indexer.get_value() % array.size
+        if array in self._changing:
+            source = self._population_of(array.owner)
+            term = self.helper(key)._replace(is_whole=np.dtype(array.dtype).kind in "biu")
+            own = np.arange(self.size)
+            self.links.append(Link(source.name, source._held(array), sources, self.name, term.text, own))
+        else:
+            self.fixed.add(array)
+            term = self.parameter(array.get_value()[sources])
+        self._helpers[key] = term
+        return term
+
+    def parameter(self, values: NDArray[Any]) -> Term:
+        """Return a parameter with a value for each neuron, which stands for none of the group's arrays."""
+        return self._parameter(f"given{len(self._params)}", values)
+
+    def helper(self, purpose: object) -> Term:
+        """Return a variable of the engine that stands for none of Brian's."""
+        if purpose not in self._helpers:
+            self._helpers[purpose] = self.program.declare(f"helper{len(self._helpers)}")
+        return self._helpers[purpose]
 
     def add_receptor(self, statements: Callable[[], str]) -> str:
         """Add one that acts after those so far, and return its name. Its text is asked for at the end."""
         self._receptors.append(statements)
         return f"input{len(self._receptors):04}"
 
-    def run(self, runner: Any) -> None:
-        """Add the code of a state updater, a reset, a `run_regularly` or a `PoissonInput`."""
-        code, condition = runner.codeobj, self.gate(runner)
+    def run(self, task: Task) -> None:
+        """Add statements, such as those of a state updater or a reset."""
+        code = task.codeobj
+        condition = gate = self.gate(task)
         if code.template == "reset":
-            condition = self.program.named(form("{} and {}", condition, self._flag(runner.event)))
+            condition = self.program.named(form("{} and {}", gate, self._flag(task.event)))
+        elif task.follows:
+            arrived = self.helper(task.follows)
+            condition = self.program.named(form("{} and {} != 0", gate, arrived))
+            self._values[arrived.text] = choice(gate, number(0), arrived)
         before = dict(self._values)
-        self._statements(runner)
-        for array in (code.variables[it] for it in code.written):
-            name, where = self._held(array), None
+        temporaries, additions = self._statements(task)
+        for array in (code.variables[it] for it in code.written if it not in additions):
             if array.scalar and code.template == "reset":
-                raise refusal(
-                    runner, f"a reset changes the shared variable {array.name}", "make it not shared"
-                )
-            if isinstance(part := runner.group, Subgroup) and not array.scalar:
-                where = form("i >= {} and i < {}", part.start, part.stop)
-            old = before.get(name) or self._before(array, runner)
+                raise refusal(task, f"a reset changes the shared variable {array.name}", "make it not shared")
+            name, where = self._held(array), None if array.scalar else _within(task.group)
+            old = before.get(name) or self._before(array, task)
             self._values[name] = self.program.named(choice(both(condition, where), self._values[name], old))
+        if code.template == "summed_variable":
+            additions[task.target_varname] = temporaries["_synaptic_var"]
+        for name, value in additions.items():
+            sent = self.helper((task, name)).text
+            self._values[sent] = choice(gate, choice(condition, value, number(0)), Term(f"previous({sent})"))
+
+    def gather(self, task: Task, synapses: Population, neurons: NDArray[np.int32]) -> None:
+        """Sum what unfolded synapses have worked out. `neurons` has the one for which each has done so."""
+        sent, total = synapses.helper((task.follows, task.variable)), self.helper(task)
+        self.links.append(
+            Link(synapses.name, sent.text, np.arange(synapses.size), self.name, total.text, neurons)
+        )
+        self.take_sum(task)
+
+    def take_sum(self, task: Task) -> None:
+        """Give a variable the sum that projections put into the task's `helper`, or add that to it."""
+        code, total = task.codeobj, self.helper(task)
+        array = code.variables[task.variable]
+        old = self._value(array, task)
+        if code.template == "summed_variable":
+            condition = _within(task.target)
+        else:
+            allows = code.condition_of(task.variable)
+            condition, total = (
+                None if allows is None else self._value(allows, task),
+                form("{} + {}", old, total),
+            )
+        if np.dtype(array.dtype).kind in "biu":
+            total = form("{} != 0" if np.dtype(array.dtype).kind == "b" else "int({})", total, is_whole=True)
+        self._values[self._held(array)] = self.program.named(
+            choice(both(self.gate(task), condition), total, old)
+        )
 
     def test_threshold(self, runner: Any) -> None:
         """Add the condition of an event. If that is the spike, the neuron fires."""
-        gate, holds = self.gate(runner), self._statements(runner)["_cond"]
+        gate, holds = self.gate(runner), self._statements(runner)[0]["_cond"]
         happens = self.program.named(form("{} and {}", gate, holds, is_whole=True))
         flag = self._held(self.group.variables[f"_{runner.event}space"])
         schedule = self._timeline.schedule
@@ -128,8 +201,7 @@ class Population:
         is_kept = schedule.stride * schedule.period(runner.clock) > 1
         self._values[flag] = choice(gate, holds, self._flag(runner.event)) if is_kept else happens
         if runner.event == "spike":
-            may_fire = self._timeline.gate(Term("index"), schedule.fire_phase, runner.clock)
-            self._fires = form("{} and {} != 0", may_fire, variable(flag))
+            self._fire_if(variable(flag), runner)
         if runner.template_kwds["_uses_refractory"]:
             time = self.present(self.group.variables["t"], runner)
             for name, value in ("not_refractory", number(0)), ("lastspike", time):
@@ -137,9 +209,16 @@ class Population:
                 old = self._value(array, runner)
                 self._values[self._held(array)] = self.program.named(choice(happens, value, old))
 
+    def relay(self, task: Task) -> None:
+        """Have each neuron fire when the one that it stands for has had an event."""
+        source, own = self._population_of(task.group), np.arange(self.size)
+        happened, flag = self.helper(task), source._held(source.group.variables[f"_{task.event}space"])
+        self.links.append(Link(source.name, flag, own, self.name, happened.text, own))
+        self._fire_if(happened, task)
+
     def probe(self, monitor: Any, names: list[str], neurons: Indices) -> dict[str, Probe]:
         """Record these of a monitor's variables where it stands in the schedule."""
-        seen = self._statements(monitor)
+        seen, _ = self._statements(monitor)
         return {name: self._probe(monitor, seen[f"_to_record_{name}"], neurons) for name in names}
 
     def probe_event(self, monitor: Any, neurons: Indices) -> Probe:
@@ -149,7 +228,7 @@ class Population:
     def add_to(self, model: Model) -> None:
         """Add the population, and any source that it needs for its given spikes."""
         indices, neurons = (np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes))
-        if len(indices) and not (self._values or self._receptors):
+        if len(indices) and not (self._values or self._receptors or self._fires):
             trains = self._trains(indices, neurons, self.size)
             model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
             return
@@ -222,13 +301,45 @@ class Population:
         bounds = np.searchsorted(neurons[order], np.arange(size + 1)).tolist()
         return [times[bounds[it] : bounds[it + 1]] for it in range(size)]
 
-    def _statements(self, runner: Any) -> dict[str, Term]:
-        """Apply an object's statements whether or not it runs in this step, and return its temporaries."""
-        code = runner.codeobj
-        translator = Translator(runner, self.program, lambda name: self._value(code.variables[name], runner))
+    def _fire_if(self, flag: Term, task: Task) -> None:
+        may_fire = self._timeline.gate(Term("index"), self._timeline.schedule.fire_phase, task.clock)
+        self._fires = form("{} and {} != 0", may_fire, flag)
+
+    def _parameter(self, name: str, values: NDArray[Any]) -> Term:
+        if (values == values[0]).all():
+            return number(values[0])
+        # A model takes only finite values up to a limit, which is too low for some quantities in SI units.
+        if (is_infinite := np.isinf(values)).any():
+            sign = self._parameter(f"sign_of_{name}", np.sign(values) * is_infinite)
+            return choice(
+                sign, form("{} * inf", sign), self._parameter(name, np.where(is_infinite, 0, values))
+            )
+        if (largest := np.max(np.abs(values.astype(np.float64)))) > _LARGEST_PARAMETER:
+            unit = math.ldexp(1, math.frexp(largest)[1] - 1)
+            return form("{} * {}", self._parameter(name, values / unit), unit)
+        self.program.params[name], self._params[name] = 0, values.astype(np.float64)
+        return Term(name, is_whole=values.dtype.kind in "biu")
+
+    def _statements(self, runner: Task) -> tuple[dict[str, Term], dict[str, Term]]:
+        """Apply a task's statements, whether or not it runs in this step.
+
+        Returns:
+            Its temporaries, and what unfolded synapses add to the variables of their neurons.
+        """
+        code, additions = runner.codeobj, dict[str, Term]()
+
+        def read(name: str) -> Term:
+            is_linked = code.is_linked(name, self.group)
+            return self.linked(runner, name) if is_linked else self._value(code.variables[name], runner)
+
+        translator = Translator(runner, self.program, read)
         if isinstance(part := runner.group, Subgroup):
             translator.neurons = range(part.start, part.stop)
         for statement in code.statements:
+            if code.is_array(name := statement.var) and code.is_linked(name, self.group):
+                term = translator.right_side(statement)
+                additions[name] = form(f"{{}} {statement.op[0]} {{}}", additions.get(name, 0), term)
+                continue
             value = self.program.named(translator.assigned_by(statement), is_shared=statement.scalar)
             if not code.is_array(statement.var):
                 translator.temporaries[statement.var] = value
@@ -238,7 +349,7 @@ class Population:
                 old = self._value(array, runner)
                 value = self.program.named(choice(self._value(condition, runner), value, old))
             self._values[self._held(array)] = value
-        return translator.temporaries
+        return translator.temporaries, additions
 
     def _value(self, array: Any, runner: Any) -> Term:
         return self._values.get(self.state.get(array, "")) or self._before(array, runner)
@@ -272,6 +383,11 @@ class Population:
         self._values[name] = choice(self.gate(monitor), value, Term(f"previous({name})"))
         self._probes.append(Probe(name, neurons, schedule.stride * schedule.period(monitor.clock)))
         return self._probes[-1]
+
+
+def _within(group: Any) -> Term | None:
+    """Return the condition that a neuron belongs to a subgroup, or `None` for a whole group."""
+    return form("i >= {} and i < {}", group.start, group.stop) if isinstance(group, Subgroup) else None
 
 
 def _is_event_space(array: Any) -> bool:

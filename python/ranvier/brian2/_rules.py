@@ -23,9 +23,9 @@ from numpy.typing import NDArray
 
 import ranvier.rules as rules
 from ranvier import _connecting
-from ranvier.brian2._code import clock_of, whole_group
+from ranvier.brian2._code import clock_of, parse, whole_group
 from ranvier.brian2._distributions import Distribution, distribution_of
-from ranvier.brian2._expressions import evaluate, is_known, parse
+from ranvier.brian2._expressions import evaluate, is_known
 from ranvier.brian2._schedule import as_ms
 from ranvier.model import Model, Synapses
 
@@ -170,6 +170,13 @@ def new_stream() -> int:
 def order_by(major: NDArray[Any], minor: NDArray[Any]) -> Indices:
     """Return the stable order of pairs of neurons."""
     return np.argsort(major.astype(np.int64) << 32 | minor, kind="stable")
+
+
+def ranks_among_equals(*columns: NDArray[Any]) -> Indices:
+    """Return for each row of a sorted table how many equal ones come before it."""
+    places = np.arange(len(columns[0]))
+    is_new = np.append(True, np.any([np.diff(it) != 0 for it in columns], axis=0))
+    return places - np.maximum.accumulate(np.where(is_new, places, 0))
 
 
 def checksum_of_pairs(synapses: Any) -> int:

@@ -16,10 +16,14 @@ from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
 from ranvier.brian2._translation import Translation, check_objects
+from ranvier.brian2._wiring import Wiring
 from ranvier.simulation import Simulation
 
 # A run that reports its progress is taken in so many parts.
 _PARTS_OF_A_REPORT = 10
+
+# The engine takes the steps between pauses only once the script needs them, or when it is so many behind.
+_MOST_STEPS_OWED = 1000
 
 
 class Host(Protocol):
@@ -72,7 +76,7 @@ class NetworkRun:
         network.before_run(namespace)
         if not objects:
             return
-        self._schedule = schedule = Schedule(objects, float(self._start), float(end_time))
+        self._schedule = schedule = Schedule(objects, float(self._start), float(end_time), self._wiring_of)
         self._first, self._end = schedule.first, schedule.end
         self._position, self._began = Position(self._first, 0), time.monotonic()
         self._tell(0.0)
@@ -95,6 +99,16 @@ class NetworkRun:
     def completed(self) -> float:
         """The share of the duration that has been simulated."""
         return float((self._network.t - self._start) / self._duration) if self._duration > 0 else 1.0
+
+    def catch_up(self) -> None:
+        """Take the engine to this pause, and give the pathways' queues the spikes that are on their way."""
+        on_access, self._host.on_access = self._host.on_access, None
+        if self._segment:
+            self._segment.keep_spikes_in_flight()
+        self._host.on_access = on_access
+
+    def _wiring_of(self, synapses: Any, schedule: Schedule) -> Wiring:
+        return Wiring(synapses, self._host.rule_of(synapses), schedule)
 
     def _take_steps(self) -> bool:
         """Go to the end, and return whether the script has called `stop` on the way."""
@@ -121,20 +135,25 @@ class NetworkRun:
         if segment:
             lent, built_in = segment.take_back()
             self._viewed = {it for it in lent if self._host.is_viewed(it)}
+            for array in (it for it in built_in if it.name == "delay" and it.constant):
+                problem = "its delays are changed during a run, which Brian would ignore until the next"
+                raise refusal(array.owner, problem, "change them between two runs")
             if built_in:
                 self._set_by_script |= built_in
                 self._finish_segment()
         if not self._segment:
             self._begin_segment()
         if self._segment:
-            self._segment.go_to(position)
+            # Many operations only look at the time in most steps. Still, the engine has to keep near it.
+            is_near = position.step // _MOST_STEPS_OWED == self._position.step // _MOST_STEPS_OWED
+            self._segment.go_to(position, is_lazy=bool(schedule.scripted) and is_near)
         self._position = position
         if self._report and position.step < self._end and time.monotonic() > self._next_report:
             self._tell((position.step - self._first) / (self._end - self._first))
 
     def _begin_segment(self) -> None:
         translation = Translation(
-            self._schedule, self._position, self._end, self._host.rule_of, self._set_by_script
+            self._schedule, self._position, self._end, self._wiring_of, self._set_by_script
         )
         if translation.populations:
             self._segment = Segment(
@@ -147,7 +166,7 @@ class NetworkRun:
 
     def _finish_segment(self) -> None:
         segment, self._segment = self._segment, None
-        if segment:
+        if segment and not segment.has_failed:
             segment.finish()
             self._host.note_commit()
 
@@ -158,16 +177,21 @@ class NetworkRun:
             # The segment itself asks for arrays, too.
             host.on_access = None
             assert segment
-            segment.lend(array)
-            host.on_access = lend
+            try:
+                segment.lend(array)
+            finally:
+                host.on_access = lend
 
-        self._show_time(self._position.step - (self._schedule.phase(scripted) == self._schedule.phases))
+        self._show_time(self._position.step - (scripted.phase == self._schedule.phases))
         if segment:
             for array in sorted(self._viewed, key=lambda it: (it.owner.name, it.name)):
                 segment.lend(array)
             host.on_access = lend
+        steps = [it.dt_ for it in self._schedule.clocks.values()]
         try:
             scripted.run()
+            if steps != [it.dt_ for it in self._schedule.clocks.values()]:
+                raise refusal(scripted, "it changes dt during a run", "change it between two runs")
         except Exception:
             host.on_access = None
             self._finish_segment()

@@ -11,36 +11,41 @@ are delivered, and each phase belongs to another step of the engine:
 One step of the engine does the second phase of one step of Brian and the first phase of the next. A delay of
 d steps becomes one of d + 1, which makes a delay of 0 exact.
 
-The engine's state is then never that between two steps of Brian, which a `network_operation` has to see. So
-with one of those, the step is also cut wherever the script wants to act, and each phase gets a step of the
-engine to itself. The number of the engine's steps for each of Brian's is the *stride*.
-
-Two more things take a stride of 2. A monitor of synapses must not see the events of two of Brian's steps in
-one of the engine's. And synapses that learn see their target's variables a step late, so if they read one, an
-idle phase comes between the threshold and firing.
+Some networks need further cuts, and then more than one step of the engine for each of Brian's. That number is
+the *stride*. A `network_operation` has to see the state between two steps of Brian, for example, and a value
+takes a step of the engine to get from one population to another. `_phases.py` works out where to cut.
 """
 
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
-from brian2 import BrianObject, StateMonitor, Synapses
-from brian2.synapses.synapses import SynapticPathway
+from brian2 import Synapses, get_logger
 
-from ranvier.brian2._code import Code, clock_of
-from ranvier.brian2._errors import refusal
+from ranvier.brian2._code import SOURCE, clock_of, whole_group
+from ranvier.brian2._errors import NotSupportedError, refusal
+from ranvier.brian2._phases import OrderError, assign_phases, changed_by_threshold, is_periodic
+from ranvier.brian2._tasks import (
+    DELIVERIES,
+    Kind,
+    Relay,
+    Task,
+    firing_group,
+    has_code,
+    is_scripted,
+    synapses_of,
+    tasks_of,
+)
 from ranvier.brian2._terms import Term, both, form, number
+from ranvier.brian2._unfolding import end_of, reasons_to_unfold
 
 # The clocks must all tick on a grid that is at most so many times finer than the fastest of them.
 _MOST_SUBDIVISIONS = 20
-
-# For fewer samples than this, a monitor of synapses pauses the run, and reads them all.
-_FEWEST_TRACED = 10
 
 
 class Position(NamedTuple):
@@ -50,66 +55,93 @@ class Position(NamedTuple):
     phase: int
 
 
+class _Wiring(Protocol):
+    @property
+    def is_empty(self) -> bool:
+        """Whether there are no synapses."""
+
+    def delays(self, pathway: Any) -> Any:
+        """Return the delays in Brian's steps."""
+
+
 class Schedule:
-    """The active objects of a network, in Brian's order, each with its phase.
+    """The tasks of a network's active objects, in Brian's order, each with its phase.
+
+    Args:
+        wiring_of: Gives the wiring of a `Synapses` object.
 
     Attributes:
         dt: The longest step, in seconds, of which that of each clock is a multiple. Steps count in this.
         first: The first step of the run.
         end: The first that is not a part of it.
-        simulated: The objects whose code the engine runs.
-        scripted: Those that run in the script's process, such as a `network_operation`.
-        traced: The monitors of synapses whose samples the engine takes.
-        pathways: Those among the `simulated` that deliver spikes.
-        firing: Those that fire them.
-        written: The arrays that the engine changes.
-        fire_phase: The phase that ends with firing. The next begins with the delivery of spikes.
+        written: The arrays that the objects' code changes, other than those of synapses by the script.
+        unfolded: The names of the `Synapses` objects that are simulated as a population.
+        prompt: The names of those that take their spikes at once. `_learning.py` explains those.
+        scripted: The tasks that run in the script's process, such as a `network_operation`.
+        phases: Over how many steps of the engine one of Brian's is spread.
+        stride: How many lie between the beginnings of two of Brian's.
+        fire_phase: The phase that ends with firing.
+        delivery_phase: The one that begins with the delivery of spikes, in the engine's next step.
     """
 
-    def __init__(self, objects: list[Any], start_s: float, end_s: float) -> None:
+    def __init__(
+        self, objects: list[Any], start_s: float, end_s: float, wiring_of: Callable[[Any, Schedule], _Wiring]
+    ) -> None:
         self.clocks = {it.clock.name: it.clock for it in objects}
         self.dt = _common_step(objects)
         self.first, self.end = self._step_at(start_s), self._step_at(end_s)
-        active = [it for it in objects if it.active and (_is_scripted(it) or _has_code(it))]
-        self.scripted = [it for it in active if _is_scripted(it)]
-        if all(self._can_be_traced(it, active) for it in self.scripted):
-            self.traced, self.scripted = self.scripted, []
-        else:
-            self.traced = []
-        self.simulated = [it for it in active if not _is_scripted(it)]
-        self.pathways = [it for it in self.simulated if isinstance(it, SynapticPathway)]
-        self.firing = [it for it in self.simulated if _fires(it)]
-        self.written = {it.codeobj.variables[name] for it in self.simulated for name in it.codeobj.written}
-        for it in self.firing:
-            if it.codeobj.template == "threshold" and it.template_kwds["_uses_refractory"]:
-                self.written |= {it.group.variables[name] for name in ("lastspike", "not_refractory")}
+        active = [it for it in objects if it.active and (is_scripted(it) or has_code(it))]
+        self.written = {
+            array
+            for it in filter(has_code, active)
+            for array in changed_by(it)
+            if not (is_scripted(it) and isinstance(array.owner, Synapses))
+        }
+        self.unfolded: set[str] = set()
+        of_synapses = ((it, synapses_of(it)) for it in active if not is_scripted(it))
+        self._empty = {
+            it.name for it, own in of_synapses if own is not None and wiring_of(own, self).is_empty
+        }
 
-        learning = [it for it in self.pathways if self.learns(it)]
-        are_targets_read = any(self._reads_neurons(it) for it in learning)
-        self._phases: dict[str, int] = {}
-        self.phases = self._cut(active, learns=bool(learning), are_targets_read=are_targets_read)
-        if self.scripted:
-            self.stride = self.phases
-        else:
-            self.stride = 2 if are_targets_read or (self.traced and learning) else 1
-        if self.pathways:
-            self.fire_phase = self.phase(self.pathways[0]) - 1
-        else:
-            self.fire_phase = self.phase(self.firing[0]) if self.firing else 0
-        is_interrupted = are_targets_read and self.fire_phase in map(self.phase, self.scripted)
-        for it in self.firing:
-            if is_interrupted or self.phase(it) != self.fire_phase - are_targets_read:
-                problem = "spikes have to be fired just before they are delivered"
-                fix = "keep Brian's default schedule, and put no network_operation between the two"
-                raise refusal(it, problem, fix)
+        def delays(pathway: Any) -> Any:
+            return wiring_of(pathway.synapses, self).delays(pathway)
 
-    def learns(self, pathway: Any) -> bool:
-        """Tell whether a pathway uses a variable of its synapses that the engine changes."""
-        return any(it.owner.name == pathway.synapses.name for it in pathway.codeobj.used & self.written)
+        for synapses, reason in reasons_to_unfold(self._tasks_of(active), self.written, delays):
+            self._unfold(synapses, reason)
+        while True:
+            self.tasks = self._tasks_of(active)
+            self.scripted = self.of_kind(Kind.SCRIPTED)
+            delivers_first = self._delivers_first()
+            _check_events(
+                [it for it in self.tasks if not (delivers_first and it.codeobj.template == "synapses")]
+            )
+            self.prompt = {it.host.name for it in self.of_kind(Kind.SUM) if self._can_be_prompt(it.host)}
+            for task in (it for it in self.of_kind(Kind.TRACE) if it.host.name in self.prompt):
+                task.kind = Kind.PROBE
+            try:
+                phases = assign_phases(self.tasks, self.written, self.prompt, delivers_first=delivers_first)
+                self.phases, self.stride, self.fire_phase, self.delivery_phase = phases
+                break
+            except OrderError as error:
+                learning = [it for it in (error.later, error.earlier) if it.kind is Kind.LEARNING]
+                if not learning:
+                    raise _out_of_order(error) from None
+                reason = f"{error.later.name} has to come after {error.earlier.name}"
+                self._unfold(learning[0].host, reason)
+        for task in (it for it in self.scripted if it.codeobj and it.codeobj.needs_numpy):
+            _note(task, "it needs NumPy for a function, so the run pauses at each of its ticks")
 
-    def phase(self, it: Any) -> int:
-        """Return the phase in which an object runs. A scripted one runs just before that phase."""
-        return self._phases[it.name]
+    def of_kind(self, *kinds: Kind) -> list[Task]:
+        """Return the tasks of some kinds."""
+        return [it for it in self.tasks if it.kind in kinds]
+
+    def in_engines_order(self, *kinds: Kind) -> list[Task]:
+        """The same in the order of a step of the engine, which begins with what is left of earlier steps."""
+        return sorted(self.of_kind(*kinds), key=lambda it: -it.phase)
+
+    def is_periodic(self, task: Task) -> bool:
+        """Tell whether a pass over synapses comes at the end of a step, and only at its ticks."""
+        return is_periodic(task, self.written, self.prompt)
 
     def period(self, clock: Any) -> int:
         """Return the number of steps between the ticks of a clock."""
@@ -121,7 +153,7 @@ class Schedule:
         while periods and (step := min(-(-first // it) * it for it in periods)) < self.end:
             for it, period in zip(self.scripted, periods, strict=True):
                 if step % period == 0:
-                    yield Position(step, self.phase(it)), it
+                    yield Position(step, it.phase), it
             first = step + 1
 
     def _step_at(self, seconds: float) -> int:
@@ -129,45 +161,42 @@ class Schedule:
         nearest = round(seconds / self.dt)
         return nearest if abs(nearest - seconds / self.dt) <= 1e-4 else math.ceil(seconds / self.dt)
 
-    def _can_be_traced(self, it: Any, active: list[Any]) -> bool:
-        """Tell whether an object is a monitor of synapses whose samples the engine had better take."""
-        place = [other.name for other in active].index(it.name)
-        is_later = [nth > place for nth, other in enumerate(active) if isinstance(other, SynapticPathway)]
-        return (
-            isinstance(it, StateMonitor)
-            and (all(is_later) or not any(is_later))
-            and self.end - self.first >= _FEWEST_TRACED * self.period(it.clock)
-            and all(
-                it.source.variables[name] in it.source._registered_variables for name in it.record_variables
-            )
-        )
-
-    def _reads_neurons(self, pathway: Any) -> bool:
-        """Tell whether a pathway reads a variable of a neuron that the engine changes."""
-        code = pathway.codeobj
-        return any(code.variables[it] in self.written and code.indices[it] != "_idx" for it in code.read)
-
-    def _cut(self, active: list[Any], *, learns: bool, are_targets_read: bool) -> int:
-        """Give each object its phase, and return the number of phases."""
-        phase, has_work, delivery = 0, False, None
-
-        def after_this() -> int:
-            # Learning from a target's spike takes one more step of the engine than its delivery.
-            return phase + has_work + (has_work and learns and phase == delivery)
-
+    def _tasks_of(self, active: list[Any]) -> list[Task]:
+        tasks: list[Task] = []
         for it in active:
-            if self.scripted and _is_scripted(it):
-                phase, has_work = after_this(), False
-            elif not isinstance(it, SynapticPathway):
-                has_work = True
-            elif delivery is None:
-                phase = delivery = max(phase + has_work, 1) + are_targets_read
-                has_work = True
-            elif phase != delivery:
-                problem = "a network_operation or a monitor of synapses runs between other synapses and these"
-                raise refusal(it, problem, 'run it with when="before_synapses" or "after_synapses"')
-            self._phases[it.name] = phase
-        return max(after_this(), 1)
+            if is_scripted(it):
+                tasks.append(Task(it, Kind.SCRIPTED, codeobj=vars(it).get("codeobj")))
+                continue
+            synapses = synapses_of(it)
+            own = tasks_of(
+                it, self.written, is_unfolded=synapses is not None and synapses.name in self.unfolded
+            )
+            is_empty = it.name in self._empty
+            tasks += [its for its in own if not is_empty or its.kind in (Kind.SUM, Kind.TRACE, Kind.PROBE)]
+        heard = {firing_group(it).name for it in tasks if it.kind in DELIVERIES}
+        tasks = [it for it in tasks if not isinstance(it.host, Relay) or it.host.name in heard]
+        for task in (it for it in tasks if it.kind is Kind.PROBE):
+            # To see a few sources, a pass would have the values of all sent in each step.
+            code = task.codeobj
+            if {end_of(task, it) for it in code.read if code.variables[it] in self.written} & {None, SOURCE}:
+                task.kind = Kind.SCRIPTED
+        return tasks
+
+    def _delivers_first(self) -> bool:
+        """Tell whether all spikes are delivered in the step after the one that fires them, as in NEST."""
+        kinds = [it.kind is Kind.FIRING for it in self.of_kind(Kind.FIRING, *DELIVERIES)]
+        is_even = all(self.period(it.clock) == 1 for it in self.of_kind(Kind.FIRING))
+        return len(set(kinds)) == 2 and kinds == sorted(kinds) and is_even and not self.scripted
+
+    def _can_be_prompt(self, synapses: Any) -> bool:
+        events = [it.codeobj for it in self.of_kind(Kind.LEARNING) if it.host.name == synapses.name]
+        is_apart = all(it.owner.name == synapses.name for code in events for it in code.used & self.written)
+        return not events or (is_apart and not self.scripted)
+
+    def _unfold(self, synapses: Any, reason: str) -> None:
+        if synapses.name not in self.unfolded and len(synapses):
+            self.unfolded.add(synapses.name)
+            _note(synapses, f"{reason}, so each of its synapses takes a neuron's time in every step")
 
 
 @dataclass(frozen=True)
@@ -248,21 +277,39 @@ def ticks_between(first: int, end: int, period: int) -> Any:
     return np.arange(-(-first // period) * period, end, period)
 
 
-def _is_scripted(it: Any) -> bool:
-    if isinstance(it, StateMonitor):
-        return isinstance(it.source, Synapses)
-    if _has_code(it):
-        return it.codeobj.template == "stateupdate" and isinstance(it.group, Synapses)
-    return type(it).run is not BrianObject.run
+def changed_by(it: Any) -> list[Any]:
+    """Return the arrays that the code of an object or of a task changes."""
+    code = it.codeobj
+    arrays = [code.variables[name] for name in code.written]
+    arrays += changed_by_threshold(it) if code.template == "threshold" else []
+    return arrays + ([it.target_var] if code.template == "summed_variable" else [])
 
 
-def _has_code(it: Any) -> bool:
-    return isinstance(vars(it).get("codeobj"), Code)
+def _check_events(tasks: list[Task]) -> None:
+    """Refuse a task that comes before the threshold or the generator whose events it needs."""
+    later: set[tuple[str, str]] = set()
+    for task in reversed(tasks):
+        if task.kind in (Kind.THRESHOLD, Kind.FIRING):
+            later.add((task.host.name, getattr(task.runner, "event", "spike")))
+        elif task.codeobj and task.codeobj.template in ("reset", "spikemonitor", "ratemonitor", "synapses"):
+            group = whole_group(task.group if task.codeobj.template == "reset" else task.source)
+            if (group.name, getattr(task.runner, "event", "spike")) in later:
+                fix = "make it later; only a network with one clock and no pauses can have all synapses first"
+                raise refusal(task, "it runs before the threshold whose events it needs", fix)
 
 
-def _fires(it: Any) -> bool:
-    template = it.codeobj.template
-    return bool(template == "spikegenerator" or (template == "threshold" and it.event == "spike"))
+def _out_of_order(error: OrderError) -> NotSupportedError:
+    earlier, later = error.earlier, error.later
+    if error.array is None:
+        place = "other synapses" if later.kind in DELIVERIES else "other thresholds"
+        problem = f"the run would have to pause for {earlier.name} between {place} and {later.name}"
+    else:
+        problem = f"it runs between other synapses and {later.name}, with which it shares {error.array.name}"
+    return refusal(earlier, problem, 'run it with when="start" or "after_synapses"')
+
+
+def _note(culprit: Any, text: str) -> None:
+    get_logger("brian2.devices.ranvier").info(f"{culprit.name} is slow: {text}.", once=True)
 
 
 def _common_step(objects: list[Any]) -> float:

@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.activity import Spikes
-from ranvier.brian2._code import whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._populations import Indices, Population, Probe
 from ranvier.brian2._schedule import Position
+from ranvier.brian2._tasks import firing_group
 from ranvier.brian2._translation import Translation
 from ranvier.errors import RunError
 from ranvier.reading import Run
@@ -32,6 +32,9 @@ class Segment:
 
     Most runs are one segment. Another begins where a `network_operation` changes what was built into the
     model.
+
+    Attributes:
+        has_failed: Whether the engine has ended the run with an error.
     """
 
     def __init__(self, translation: Translation, simulation: Simulation, *, is_spread: bool) -> None:
@@ -39,7 +42,9 @@ class Segment:
         # `advance` brings the spikes along and spares a launch. But with `run`, the planner knows how long
         # the machines will work, and their spikes go only to the store.
         self._advances = bool(self._timeline.schedule.scripted) or not is_spread
-        self._taken, self._fixed = 0, translation.fixed
+        # The steps that the engine has taken, and those that the script takes for done.
+        self._taken = self._due = 0
+        self._fixed, self.has_failed = translation.fixed, False
         # The spikes of each call of `advance` that had any.
         self._advanced: list[Spikes] = []
         # The arrays that are up to date, each with its contents from before the script got it.
@@ -51,45 +56,46 @@ class Segment:
                 self._takers[array] = partial(self._take, population, array)
                 self._givers[array] = partial(self._give, population, array)
         for synapses in translation.plastic:
-            synapses.begin(simulation)
             for array in synapses.state:
                 self._takers[array] = partial(synapses.take, simulation, array)
                 self._givers[array] = partial(synapses.give, simulation, array)
+        # Brian's array already has the values of a variable that only the script changes.
+        self._takers = {it: self._takers[it] for it in translation.written if it in self._takers}
         for array, generator in translation.generators.items():
             self._takers[array] = lambda it=generator: it.catch_up(self._taken)  # type: ignore[misc]
         is_paused = bool(self._timeline.schedule.scripted)
         self._tables = {it: it.values.copy() for it in translation.tables if is_paused}
         self._recorders = {array: it for it in translation.recorders for array in it.arrays}
+        polls = ((taken, it) for it in translation.synapse_recorders for taken in it.polls)
+        self._polls = sorted(polls, key=lambda it: -it[0])
 
     @property
     def arrays(self) -> set[Any]:
         """Those whose values it uses or changes, apart from the monitors'."""
-        return self._fixed | self._takers.keys()
+        return self._fixed | self._takers.keys() | self._givers.keys()
 
     @property
     def results(self) -> Run:
         """All that has been recorded, once it is committed."""
         return self._simulation.results
 
-    def go_to(self, position: Position) -> None:
-        """Simulate up to a position."""
-        steps = self._timeline.steps_to(position) - self._taken
-        try:
-            if not self._advances:
-                self._simulation.run(steps * self._timeline.dt_ms)
-            elif len(spikes := self._simulation.advance(steps * self._timeline.dt_ms)):
-                self._advanced.append(spikes)
-        except RunError as error:
-            raise self._in_brians_terms(error) or error from None
-        self._taken += steps
+    def go_to(self, position: Position, *, is_lazy: bool) -> None:
+        """Simulate up to a position. If it `is_lazy`, that waits until the script needs anything of it."""
+        self._due = self._timeline.steps_to(position)
         self._lent.clear()
+        if not is_lazy:
+            self._catch_up()
 
     def lend(self, array: Any) -> None:
         """Bring an array up to date, since the script is about to read or change it."""
         if recorder := self._recorders.get(array):
+            self._catch_up()
             recorder.catch_up(self, self._taken)
-        elif array not in self._lent and (array in self._takers or array in self._fixed):
+        elif array not in self._lent and (
+            array in self._takers or array in self._givers or array in self._fixed
+        ):
             if take := self._takers.get(array):
+                self._catch_up()
                 take()
             self._lent[array] = array.get_value().tobytes()
 
@@ -101,6 +107,8 @@ class Segment:
         """
         changed = {array for array, before in self._lent.items() if before != array.get_value().tobytes()}
         built_in = {it for it in changed if it in self._fixed or it not in self._givers}
+        if changed:
+            self._catch_up()
         # A rerun of the script has to give its inputs in the same order.
         for array in () if built_in else sorted(changed, key=lambda it: (it.owner.name, it.name)):
             self._givers[array]()
@@ -109,6 +117,7 @@ class Segment:
     def finish(self) -> None:
         """Commit, and leave all state and all records with Brian's objects."""
         translation, simulation = self._translation, self._simulation
+        self._catch_up()
         _ = self.results
         for table, before in self._tables.items():
             if not np.array_equal(table.values, before, equal_nan=True):
@@ -118,16 +127,38 @@ class Segment:
             recorder.catch_up(self, self._taken)
         for generator in translation.generators.values():
             generator.catch_up(self._taken)
+        behind = self._takers.keys() - self._lent.keys()
         for population in translation.populations.values():
-            for array in (it for it in population.state if it not in self._lent):
+            for array in (it for it in population.state if it in behind):
                 self._take(population, array)
         for synapses in translation.plastic:
-            synapses.take_last(simulation, *(it for it in synapses.state if it not in self._lent))
-        self._keep_spikes_in_flight()
+            synapses.take_last(simulation, *(it for it in synapses.state if it in behind))
+        self.keep_spikes_in_flight()
+
+    def keep_spikes_in_flight(self) -> None:
+        """Give each pathway's queue the spikes that it has yet to deliver."""
+        self._catch_up()
+        timeline = self._timeline
+        # These spikes count by the step in which Brian hands them to its pathways.
+        phase = timeline.schedule.delivery_phase - 1
+        next_delivery = timeline.reached(self._taken, phase + 1)
+        for pathway, longest, fingerprint in self._translation.longest_delays:
+            group = self._translation.populations[firing_group(pathway).name]
+            if group.keeps_spikes:
+                end = timeline.reached(self._taken, phase)
+                steps, neurons = self._spikes(group.name, next_delivery - longest, end, phase)
+                spikes = np.column_stack([next_delivery - steps, neurons])
+                pathway.queue.spikes, pathway.queue.fingerprint = (
+                    pathway.queue.among(spikes, longest),
+                    fingerprint,
+                )
 
     def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
         """Return the steps of Brian and the neurons of the spikes in some of Brian's steps."""
-        timeline, phase = self._timeline, self._timeline.schedule.fire_phase
+        return self._spikes(population, first, end, self._timeline.schedule.fire_phase)
+
+    def _spikes(self, population: str, first: int, end: int, phase: int) -> tuple[Indices, Indices]:
+        timeline = self._timeline
         low, high = max(timeline.index(first, phase), 0), min(timeline.index(end, phase), self._taken)
         neurons = self._translation.model.populations[population]
         start, stop = low * timeline.dt_ms, high * timeline.dt_ms
@@ -157,6 +188,26 @@ class Segment:
             rows.append(self._simulation.get(neurons, probe.name)[np.newaxis])
         return np.concatenate(rows) if len(rows) > 1 else rows[0]
 
+    def _catch_up(self) -> None:
+        while self._polls and self._polls[-1][0] <= self._due:
+            taken, recorder = self._polls.pop()
+            self._step_to(taken)
+            recorder.poll(self._simulation)
+        self._step_to(self._due)
+
+    def _step_to(self, taken: int) -> None:
+        if not (duration_ms := (taken - self._taken) * self._timeline.dt_ms):
+            return
+        try:
+            if not self._advances:
+                self._simulation.run(duration_ms)
+            elif len(spikes := self._simulation.advance(duration_ms)):
+                self._advanced.append(spikes)
+        except RunError as error:
+            self.has_failed = True
+            raise self._in_brians_terms(error) or error from None
+        self._taken = taken
+
     def _in_brians_terms(self, error: RunError) -> NotSupportedError | None:
         """Explain a value that the engine does not allow, at the line of the object that has it."""
         if not (neuron := _NEURON.match(error.message)):
@@ -180,17 +231,3 @@ class Segment:
 
     def _give(self, population: Population, array: Any) -> None:
         self._simulation.set(population.name, {population.state[array]: population.values_of(array)})
-
-    def _keep_spikes_in_flight(self) -> None:
-        timeline = self._timeline
-        next_delivery = timeline.reached(self._taken, timeline.schedule.fire_phase + 1)
-        for pathway, longest, fingerprint in self._translation.longest_delays:
-            group = self._translation.populations[whole_group(pathway.source).name]
-            if group.keeps_spikes:
-                end = timeline.reached(self._taken, timeline.schedule.fire_phase)
-                steps, neurons = self.spikes(group.name, next_delivery - longest, end)
-                spikes = np.column_stack([next_delivery - steps, neurons])
-                pathway.queue.spikes, pathway.queue.fingerprint = (
-                    pathway.queue.among(spikes, longest),
-                    fingerprint,
-                )

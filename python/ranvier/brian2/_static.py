@@ -8,18 +8,27 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from brian2.utils.stringtools import get_identifiers
+from numpy.typing import NDArray
 
-from ranvier.brian2._code import clock_of
+from ranvier.brian2._code import SOURCE, TARGET, clock_of, parse
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known, parse
-from ranvier.brian2._receptors import Receptors, Sum
-from ranvier.brian2._rules import new_stream
+from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known
+from ranvier.brian2._receptors import Receptors, Sum, by_magnitude
+from ranvier.brian2._rules import new_stream, order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
+from ranvier.brian2._tasks import Task, firing_group
 from ranvier.brian2._terms import Term, both, choice, form, number
-from ranvier.brian2._wiring import SOURCE, TARGET, Wiring, sender_of
+from ranvier.brian2._wiring import Wiring, sender_of
 from ranvier.model import Model
 from ranvier.rules import FromArrays
+
+# A pathway may take so many receptors, if each synapse onto a neuron needs one of its own.
+_MOST_LAYERS = 16
+
+
+class _DiffersError(Exception):
+    """A receptor would need the value with this name, which differs between synapses."""
 
 
 class _Addition(NamedTuple):
@@ -30,50 +39,75 @@ class _Addition(NamedTuple):
     chance: float
 
 
+class _Projection(NamedTuple):
+    """The synapses with these `rows` in Brian's arrays, and the `chance` that one passes a spike on."""
+
+    receptor: Sum | str
+    weights: Any = 1
+    chance: float = 1
+    rows: Any = slice(None)
+
+
 class StaticPathway:
     """What a pathway does to the neurons at one `end` of its synapses.
 
     If it only adds to their variables, each statement becomes a projection. Its weights are the factors that
     differ between synapses, and its receptor has those that depend on the neuron. Any other code is run by a
-    receptor for each spike, so it has to be the same for all synapses.
+    receptor for each spike. If that needs values that differ, each synapse onto a neuron gets a receptor of
+    its own, and its values become parameters of the neuron.
 
     Args:
         deaf: For so many of Brian's steps it delivers nothing.
     """
 
     def __init__(
-        self, pathway: Any, end: str, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
+        self, pathway: Task, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
     ) -> None:
-        self._pathway, self._code, self._end, self._wiring = pathway, pathway.codeobj, end, wiring
+        self._pathway, self._code, self._end, self._wiring = pathway, pathway.codeobj, pathway.end, wiring
         self._timeline, self._population = timeline, receptors.population
         self._gate = self._population.gate(pathway, deaf)
         code = self._code
-        self._statements = [it for it in code.statements if not code.is_array(it.var) or self._is_own(it.var)]
-        changed = {code.variables[it] for it in code.written if self._is_own(it)}
+        changed = {code.variables[it] for it in code.written}
         self._population.receiving |= changed
         self._changed = {self._population.present(it, pathway).text for it in changed}
 
         self._drawn = self._drawn_weights()
-        self._projections: list[tuple[Sum | str, Any, float]] = []
-        if (additions := self._additions()) is None:
+        self._projections: list[_Projection] = []
+        # While a receptor is made for only some synapses, which then end on different neurons, their rows.
+        self._layer: NDArray[np.int64] | None = None
+        try:
+            if (additions := self._additions()) is None:
+                self._drawn = {}
+                self._projections.append(_Projection(receptors.for_each_spike(self._for_each_spike())))
+                return
+        except _DiffersError as error:
             self._drawn = {}
-            self._projections.append((receptors.for_each_spike(self._for_each_spike()), 1, 1))
+            for layer in self._layers(str(error)):
+                self._layer = layer
+                self._projections.append(
+                    _Projection(receptors.for_each_spike(self._for_each_spike()), rows=layer)
+                )
             return
         for name, (weights, factor, chance) in additions:
             sizes = [0, *weights.extremes] if isinstance(weights, Distribution) else weights
             if not np.isfinite(sizes).all():
                 problem = f"what is added to {name} is infinite or NaN"
                 raise refusal(wiring.synapses, problem, "check its values")
-            if np.any(sizes) and chance > 0:
-                receptor = receptors.sum(self._read(name), factor, self._condition(name))
-                receptor.make_room_for(sizes)
-                self._projections.append((receptor, weights, chance))
+            if not (np.any(sizes) and chance > 0):
+                continue
+            addition = self._read(name), factor, self._condition(name)
+            if not _is_list(weights):
+                self._projections.append(_Projection(receptors.sum(*addition, sizes), weights, chance))
+                continue
+            for rows in by_magnitude(weights):
+                receptor = receptors.sum(*addition, weights[rows])
+                self._projections.append(_Projection(receptor, weights[rows], chance, rows))
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring, sender = self._wiring, sender_of(self._pathway)
-        for receptor, weights, chance in self._projections:
-            is_rule = self._may_follow_rule() and not (isinstance(weights, np.ndarray) and weights.ndim)
+        for receptor, weights, chance, rows in self._projections:
+            is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
             if isinstance(receptor, Sum):
                 is_drawn = isinstance(weights, Distribution)
                 weights = weights.mapped(1 / receptor.scale) if is_drawn else weights / receptor.scale
@@ -81,20 +115,21 @@ class StaticPathway:
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
             )
-            keys = {"weight": weights, "delay": delays, "receptor": receptor}
+            keys = {"weight": weights, "delay": delays[rows] if _is_list(delays) else delays}
+            keys["receptor"] = receptor
             if chance < 1:
                 keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": chance}}
             if wiring.rule and is_rule:
                 failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
                 wiring.rule.connect(model, keys | failures)
             else:
-                pairs = FromArrays(wiring.neurons(sender), wiring.neurons(self._end))
-                model.connect(wiring.group(sender).name, self._population.name, pairs, **keys)
+                pairs = FromArrays(wiring.neurons(sender)[rows], wiring.neurons(self._end)[rows])
+                model.connect(firing_group(self._pathway).name, self._population.name, pairs, **keys)
 
     def _may_follow_rule(self) -> bool:
         """Tell whether the ranks can draw its synapses with their delays."""
         wiring, pathway = self._wiring, self._pathway
-        is_forward = (sender_of(pathway), self._end) == (SOURCE, TARGET)
+        is_forward = (sender_of(pathway), self._end) == (SOURCE, TARGET) and pathway.event == "spike"
         return bool(
             wiring.rule
             and is_forward
@@ -108,7 +143,7 @@ class StaticPathway:
         if len(drawn) != 1 or not self._may_follow_rule():
             return {}
         [name] = drawn
-        for statement in (it for it in self._statements if name in get_identifiers(it.expr)):
+        for statement in (it for it in self._code.statements if name in get_identifiers(it.expr)):
             uses = [(ast.unparse(node), is_divisor) for node, is_divisor in _factors(parse(statement.expr))]
             if not code.is_array(statement.var) or [it for it in uses if name in get_identifiers(it[0])] != [
                 (name, False)
@@ -124,11 +159,27 @@ class StaticPathway:
         wiring.fixed.add(code.variables[name])
         return drawn
 
+    def _layers(self, differing: str) -> list[NDArray[np.int64]]:
+        """Part the synapses into each neuron's first, second and so on, in Brian's order."""
+        code, wiring = self._code, self._wiring
+        receivers = wiring.neurons(self._end)
+        rows = order_by(receivers, wiring.neurons(sender_of(self._pathway)))
+        layers = ranks_among_equals(receivers[rows])
+        # With several delays, the spikes of one step come in the order in which they were fired.
+        is_ordered = not np.ndim(wiring.delays(self._pathway)) or not layers.any()
+        only_adds = all(code.only_adds_to(code.variables[it]) for it in code.written)
+        if layers.max() >= _MOST_LAYERS or not (is_ordered or only_adds):
+            subject = "a value" if differing.startswith("_") else differing
+            problem = f"{subject} differs between synapses, but is not just a factor of what they add"
+            fix = f"write it as in g_post += w*(...), or give a neuron up to {_MOST_LAYERS} with one delay"
+            raise refusal(wiring.synapses, problem, fix)
+        return [rows[layers == it] for it in range(layers.max() + 1)]
+
     def _additions(self) -> list[tuple[str, _Addition]] | None:
         """Return each variable that it adds to, with what is added, if it only adds."""
         self._begin()
         additions = []
-        for statement in self._statements:
+        for statement in self._code.statements:
             if not self._code.is_array(statement.var):
                 if self._temporary(statement):
                     return None
@@ -144,7 +195,7 @@ class StaticPathway:
     def _for_each_spike(self) -> list[str]:
         self._begin()
         lines = []
-        for statement in self._statements:
+        for statement in self._code.statements:
             if self._code.is_array(name := statement.var):
                 old, new = self._read(name), self._translator.assigned_by(statement)
                 lines.append(f"{old.text} = {choice(self._condition(name), new, old).text}")
@@ -161,6 +212,8 @@ class StaticPathway:
         )
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
+        # The other temporaries that are set once.
+        self._definitions: dict[str, str] = {}
         for name in self._code.read:
             array = self._code.variables[name]
             if self._is_fixed(array) and not self._is_own(name) and name not in self._drawn:
@@ -177,6 +230,8 @@ class StaticPathway:
             return None
         value = self._translator.temporaries[name] = self._translator.assigned_by(statement)
         self._known.pop(name, None)
+        if sum(it.var == name for it in self._code.statements) == 1:
+            self._definitions[name] = expression
         return value if value.draws or value.reads & self._changed else None
 
     def _split(self, expression: str) -> _Addition:
@@ -216,27 +271,34 @@ class StaticPathway:
         code, known, names = self._code, dict(self._known), get_identifiers(expression)
         if any(np.ndim(known.get(it, 0)) for it in names):
             # The synapses are listed anyway, so the neurons' fixed values can go into their weights too.
-            for name in names - known.keys():
-                if code.is_array(name) and self._is_fixed(code.variables[name]):
-                    known[name] = self._wiring.fixed_values(code.variables[name], code.indices[name])
+            self._add_fixed_values(names, known)
         if not is_known(expression, code.variables, known):
             return None
         values = evaluate(expression, code.variables, known, self._wiring.synapses)
         return np.ravel(values)[0] if np.all(values == np.ravel(values)[0]) else values
 
+    def _add_fixed_values(self, names: set[str], known: dict[str, Any]) -> None:
+        code = self._code
+        for name in names - known.keys():
+            if code.is_array(name) and self._is_fixed(code.variables[name]):
+                known[name] = self._wiring.fixed_values(code.variables[name], code.indices[name])
+            elif definition := self._definitions.get(name):
+                self._add_fixed_values(get_identifiers(definition), known)
+                if is_known(definition, code.variables, known):
+                    known[name] = evaluate(definition, code.variables, known, self._wiring.synapses)
+
     def _read(self, name: str) -> Term:
         if name in self._known:
-            if np.ndim(self._known[name]):
-                subject = "a value" if name.startswith("_") else name
-                problem = f"{subject} differs between synapses, but is not just a factor of what they add"
-                fix = "write it as in g_post += w*(...), or make a Synapses object for each value"
-                raise refusal(self._wiring.synapses, problem, fix)
-            return number(self._known[name])
-        array = self._code.variables[name]
-        if clock_of(array) or self._is_own(name):
-            return self._population.present(array, self._pathway)
-        problem = f"{name} changes during the run, and only spikes travel from one neuron to another"
-        raise refusal(self._wiring.synapses, problem, "make it an (event-driven) variable of the synapses")
+            if not np.ndim(values := self._known[name]):
+                return number(values)
+            if self._layer is None:
+                raise _DiffersError(name)
+            by_neuron = np.full(self._population.size, values[self._layer[0]])
+            by_neuron[self._wiring.neurons(self._end)[self._layer]] = values[self._layer]
+            return self._population.parameter(by_neuron)
+        if self._code.is_linked(name, self._population.group, self._end):
+            return self._population.linked(self._pathway, name)
+        return self._population.present(self._code.variables[name], self._pathway)
 
     def _condition(self, name: str) -> Term:
         array = self._code.condition_of(name)
@@ -245,12 +307,41 @@ class StaticPathway:
 
     def _is_own(self, name: str) -> bool:
         """Tell whether an array belongs to the neuron that receives the spike."""
-        array, index = self._code.variables[name], self._code.indices[name]
-        is_of_group = array.owner.name == self._population.name
-        return bool(is_of_group and (index == self._end or array.scalar))
+        return not self._code.is_linked(name, self._population.group, self._end)
 
     def _is_fixed(self, array: Any) -> bool:
         return not clock_of(array) and array not in self._timeline.schedule.written
+
+
+class Arrivals:
+    """Tells unfolded synapses of the spikes that reach them.
+
+    Args:
+        deaf: For so many of Brian's steps it delivers nothing.
+    """
+
+    def __init__(
+        self, pathway: Task, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
+    ) -> None:
+        self._pathway, self._wiring, self._stride = pathway, wiring, timeline.schedule.stride
+        synapses = receptors.population
+        self._receptor = receptors.sum(synapses.helper(pathway), number(1), synapses.gate(pathway, deaf), 1)
+
+    def add_to(self, model: Model) -> None:
+        """Add its projection."""
+        wiring, sender = self._wiring, sender_of(self._pathway)
+        model.connect(
+            firing_group(self._pathway).name,
+            wiring.synapses.name,
+            FromArrays(wiring.neurons(sender), np.arange(len(wiring.synapses))),
+            weight=1,
+            delay=(self._stride * wiring.delays(self._pathway) + 1) * model.dt,
+            receptor=self._receptor.name,
+        )
+
+
+def _is_list(values: Any) -> bool:
+    return isinstance(values, np.ndarray) and values.ndim > 0
 
 
 def _factors(node: ast.expr, *, is_divisor: bool = False) -> Iterator[tuple[ast.expr, bool]]:

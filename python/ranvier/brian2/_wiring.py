@@ -9,14 +9,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier.brian2._code import whole_group
+from ranvier.brian2._code import ALL, OWN, SOURCE, TARGET, group_at
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._rules import Rule, checksum_of_pairs
 from ranvier.brian2._schedule import Schedule, as_ms
-
-SOURCE, TARGET = "_presynaptic_idx", "_postsynaptic_idx"
-"""Brian's names for the index arrays of the two ends."""
 
 
 class Wiring:
@@ -29,7 +26,7 @@ class Wiring:
     def __init__(self, synapses: Any, rule: Rule | None, schedule: Schedule) -> None:
         self.synapses, self._schedule = synapses, schedule
         self.rule = rule if rule and rule.holds else None
-        self.fixed: set[Any] = {synapses.variables["_synaptic_pre"]}
+        self.fixed: set[Any] = {it.variables["delay"] for it in synapses._pathways}
 
     @property
     def is_empty(self) -> bool:
@@ -38,13 +35,13 @@ class Wiring:
 
     def group(self, end: str) -> Any:
         """Return the whole group at an end."""
-        return whole_group(self.synapses.source if end == SOURCE else self.synapses.target)
+        return group_at(self.synapses, end)
 
     def neurons(self, end: str) -> NDArray[np.int32]:
         """Return each synapse's neuron at an end, counted within the whole group."""
         return np.asarray(self.synapses.variables[end].get_value())
 
-    def values(self, array: Any, index: str = "_idx") -> Any:
+    def values(self, array: Any, index: str = OWN) -> Any:
         """Return what an array holds for the synapses: one number if that is the same for all."""
         rule = self.rule
         is_unlisted = rule and not rule.is_listed and array in self.synapses._registered_variables
@@ -53,7 +50,7 @@ class Wiring:
             if not isinstance(value, Distribution):
                 return np.dtype(array.dtype).type(value)
         values = array.get_value()
-        if index in (SOURCE, TARGET) and (values != values[0]).any():
+        if index not in (OWN, ALL) and (values != values[0]).any():
             values = values[self.neurons(index)]
         # A reference to the array itself would look like one that the script holds.
         return values.copy() if (values != values[0]).any() else values[0]

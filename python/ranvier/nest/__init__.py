@@ -28,7 +28,6 @@ from ranvier.nest._synapse_collection import SynapseCollection
 
 _NEAREST = {
     "Disconnect": "set the weights to 0",
-    "Install": "write the model's equations for a ranvier.NeuronModel",
     "SonataNetwork": "use ranvier.sonata.load",
     "TripartiteConnect": "it has no astrocytes, so use Connect",
     "EnableStructuralPlasticity DisableStructuralPlasticity": "connect all candidates, and set their weights",

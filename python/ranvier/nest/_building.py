@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from ranvier.equations import NeuronModel, SynapseModel
 from ranvier.nest import _connecting, _difference_checks, _pairings, _properties, _synapse_collection
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
@@ -30,6 +31,7 @@ __all__ = [
     "GetLocalNodeCollection",
     "GetNodes",
     "GetStatus",
+    "Install",
     "Models",
     "PrintNodes",
     "SetDefaults",
@@ -169,6 +171,18 @@ def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) 
     values = _properties.converted_defaults(catalog[existing], params or {})
     catalog.copy(existing, new).defaults |= values
     kernel.network.note_values()
+
+
+def Install(*models: NeuronModel | SynapseModel) -> None:
+    """Add models of your own, which the script can then name like NEST's. They outlast `ResetKernel`."""
+    network = kernel.network
+    for model in models:
+        if not isinstance(model, NeuronModel | SynapseModel):
+            refuse(
+                f"NEST's compiled modules, such as {model!r}",
+                "write the equations as a ranvier.NeuronModel or SynapseModel, and give that to Install",
+            )
+        network.catalog.install(model, is_empty=not network.nodes.count)
 
 
 def Models(mtype: str = "all", sel: str | None = None) -> tuple[str, ...]:

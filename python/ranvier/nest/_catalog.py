@@ -1,4 +1,4 @@
-"""The models that a script can name, with their defaults. Neurons and synapses come from the library."""
+"""The models that a script can name, with their defaults. Most come from the library."""
 
 from __future__ import annotations
 
@@ -12,7 +12,10 @@ from typing import Any
 import numpy as np
 
 from ranvier import _native
-from ranvier._tree import Tree, parse, to_json
+from ranvier._fronts.library import library_neurons, library_synapses
+from ranvier._tree import Tree, to_json
+from ranvier.equations import NeuronModel, SynapseModel
+from ranvier.nest import _coupling, _installed
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 
 
@@ -36,7 +39,7 @@ class Model:
 
     Attributes:
         name: What the script calls it.
-        base: The model of Ranvier's library, or the device, that it is a copy or an alias of.
+        base: The library's model, the installed one or the device that it is a copy or an alias of.
         role: What its instances do.
         defaults: What can be set. The type of each default decides what a script may give.
         fixed: What can be read, and set only to the value that it has.
@@ -56,6 +59,11 @@ class Model:
     def is_device(self) -> bool:
         """Whether NEST has its nodes on each thread. Their events arrive at once, not in the next slice."""
         return self.fixed["element_type"] in ("stimulator", "recorder")
+
+    @property
+    def is_installed(self) -> bool:
+        """Whether the script has written its equations, so that NEST's conventions for names do not apply."""
+        return self.base in _installed.models
 
 
 _NONE = np.empty(0)
@@ -125,21 +133,30 @@ _OF_EVERY_NEURON = {
     "synaptic_elements": {},
     "ignore_and_spike": False,
 }
+_OF_EVERY_SYNAPSE: Tree = {"weight": 1.0, "delay": 1.0, "receptor_type": 0, "weight_recorder": _NONE}
+_FIXED_OF_SYNAPSES = {"element_type": "synapse", "has_delay": True, "requires_symmetric": False}
+_SYNAPSE_DEVICES = frozenset({"weight_recorder", "volume_transmitter"})
 SYNAPSE_STATE = {"Kplus", "Kplus_triplet", "c", "n", "u", "x", "x_bar", "y"}
 """The properties of synapses that are their state at time 0. Only their weights can be read later."""
 _TRACES = {"tau_minus": 20.0, "tau_minus_triplet": 110.0}
+
+# The library has these beside NEST's.
+_ONLY_RANVIERS = {"wilson_cowan", "graded_synapse", "rate_connection"}
+# The input of NEST's rate neurons can be summed in other ways. The last four only act with `mult_coupling`.
+_OF_RATE_UNITS = {"linear_summation": True, "mult_coupling": False}
+_OF_LINEAR_RATE_UNITS = {"g_ex": 1.0, "g_in": 1.0, "theta_ex": 0.0, "theta_in": 0.0}
 
 # What to use in the place of NEST's other models. The first pattern that fits counts.
 _NEAREST = {
     "*_ps *_ps_lossless cont_delay_synapse": "spikes lie on the grid, so use the model without precise times",
     "spike_detector": "NEST 3 calls it spike_recorder",
     "*_detector": "use a spike_recorder, and work on its events",
-    "*rate* siegert_neuron diffusion_connection gif_pop_* erfc_* ginzburg_* mcculloch_*": (
-        "its neurons only exchange spikes, so use a spiking model such as iaf_psc_exp or gif_psc_exp"
+    "*rate* siegert_neuron diffusion_connection": (
+        "its rate neurons are lin_rate_ipn, tanh_rate_ipn, sigmoid_rate_ipn and threshold_lin_rate_ipn"
     ),
-    "gap_junction *_gap* astrocyte_* *_astro sic_connection": (
-        "its neurons only exchange spikes, through a static_synapse for example"
-    ),
+    "gif_pop_* erfc_* ginzburg_* mcculloch_*": "use a spiking model such as iaf_psc_exp or gif_psc_exp",
+    "*_gap*": "use hh_psc_alpha_gap",
+    "astrocyte_* *_astro sic_connection": "write the equations in Ranvier's own interface",
     "cm_default *_mc *_mc_*": "its neurons are points, such as iaf_cond_alpha",
     "quantal_stp_synapse* ht_synapse* iaf_tum_2000": "use a tsodyks2_synapse or a tsodyks_synapse",
     "spike_dilutor": "use a bernoulli_synapse",
@@ -155,6 +172,8 @@ class Catalog:
         self._copies: list[str] = []
 
     def __getitem__(self, name: str) -> Model:
+        if isinstance(name, NeuronModel | SynapseModel):
+            raise TypeError(f'give this model to nest.Install, and then use its name, "{name.name}"')
         if name not in self._models:
             model = original(name)
             self._models[name] = replace(model, defaults=dict(model.defaults))
@@ -162,27 +181,43 @@ class Catalog:
 
     def copy(self, existing: str, name: str) -> Model:
         """Add a model with the present defaults of another."""
-        if name in self._copies or name in _node_names() or name in _synapse_names():
-            raise NESTErrors.NewModelNameExists(f'there is a model "{name}" already; choose another name')
+        self._check_is_free(name)
         self._models[name] = replace(self[existing], name=name, defaults=dict(self[existing].defaults))
         self._copies.append(name)
         return self._models[name]
 
+    def install(self, model: NeuronModel | SynapseModel, *, is_empty: bool) -> None:
+        """Add a script's own model. It replaces one of the same name only while the network `is_empty`."""
+        name, new = model.name, _installed.describe(model)
+        if (old := _installed.models.get(name)) and old.definition == new.definition:
+            return
+        if not (old and is_empty and not any(self[it].base == name for it in self._copies)):
+            self._check_is_free(name, "choose another name" + ", or call ResetKernel first" * bool(old))
+        _installed.models[name] = new
+        self._models.pop(name, None)
+        original.cache_clear()
+
     def names(self, *, of_synapses: bool) -> tuple[str, ...]:
         """Return those of all synapse models or all node models, in NEST's order."""
-        copies = [it for it in self._copies if (self[it].role == Role.SYNAPSE) == of_synapses]
-        return (*sorted(_synapse_names() if of_synapses else _node_names()), *copies)
+        added = [*_installed.models, *self._copies]
+        added = [it for it in added if (self[it].role == Role.SYNAPSE) == of_synapses]
+        return (*sorted(_synapse_names() if of_synapses else _node_names()), *added)
+
+    def _check_is_free(self, name: str, advice: str = "choose another name") -> None:
+        if any(name in it for it in (self._copies, _installed.models, _node_names(), _synapse_names())):
+            raise NESTErrors.NewModelNameExists(f'there is a model "{name}" already; {advice}')
 
 
 def learns(synapse_model: str) -> bool:
     """Tell whether the weights of one of Ranvier's synapse models change."""
-    return bool(library_synapses()[synapse_model]["learns"])
+    return synapse_model in _installed.models or bool(_synapses()[synapse_model]["learns"])
 
 
-@cache
 def native_names(synapse_model: str) -> dict[str, str]:
     """Return Ranvier's name for each of NEST's parameters of a synapse model."""
-    params = library_synapses()[synapse_model]["params"]
+    if synapse_model in _installed.models:
+        return {name: name for name in _installed.models[synapse_model].params}
+    params = _synapses()[synapse_model]["params"]
     return {name.removesuffix("_initial"): name for name, it in params.items() if it is not None}
 
 
@@ -194,9 +229,11 @@ def facts_of(base: str, params: Tree) -> tuple[list[str], list[str]]:
 @cache
 def original(name: str) -> Model:
     """Return a model as NEST has it when it starts."""
+    if own := _installed.models.get(name):
+        return _installed_synapse(name, own) if own.is_synapse else _installed_neuron(name, own)
     if name in _synapse_names():
         return _synapse(name, _synapse_names()[name])
-    if name in _library_neurons():
+    if name in _neurons():
         return _neuron(name)
     for role, devices in _DEVICES.items():
         if name in devices:
@@ -217,46 +254,72 @@ def original(name: str) -> Model:
     for patterns, advice in _NEAREST.items():
         if any(fnmatchcase(str(name), it) for it in patterns.split()):
             refuse(f"the model {name}", advice)
-    known = library_synapses() if "synapse" in str(name).removesuffix("multisynapse") else _node_names()
-    raise NESTErrors.UnknownModelName(f"Ranvier lacks this: {unknown('model of NEST', name, known)}")
+    known = _synapses() if "synapse" in str(name).removesuffix("multisynapse") else _node_names()
+    lacking = unknown("model of NEST", name, [*known, *_installed.models])
+    raise NESTErrors.UnknownModelName(f"Ranvier lacks this: {lacking}. nest.Install adds a model of your own")
 
 
 @cache
-def _library_neurons() -> Tree:
-    return parse(_native.neuron_models())
+def _neurons() -> Tree:
+    return {name: it for name, it in library_neurons().items() if name not in _ONLY_RANVIERS}
 
 
 @cache
-def library_synapses() -> Tree:
-    """Return the facts of the library's synapse models."""
-    return parse(_native.synapse_models())
+def _synapses() -> Tree:
+    """Return the facts of the library's synapse models, with NEST's in the place of those that couple."""
+    own = {name: it for name, it in library_synapses().items() if name not in _ONLY_RANVIERS}
+    return own | {name: {"learns": False, "params": {}} for name in _coupling.SYNAPSES}
 
 
 def _node_names() -> list[str]:
-    return [*_library_neurons(), *(name for devices in _DEVICES.values() for name in devices)]
+    return [*_neurons(), *(name for devices in _DEVICES.values() for name in devices)]
 
 
 @cache
 def _synapse_names() -> dict[str, str]:
     """Return Ranvier's model for each name. NEST's variants only differ in how they use memory."""
-    names = {it: it for it in library_synapses()}
+    names = {it: it for it in _synapses()}
     names |= {"static_synapse_hom_w": "static_synapse"}
     names |= {f"{it}_hom": it for it in ("stdp_synapse", "tsodyks_synapse")}
-    return {name + suffix: base for name, base in names.items() for suffix in ("", "_hpc", "_lbl")}
+    variants = {name + suffix: base for name, base in names.items() for suffix in ("", "_hpc", "_lbl")}
+    return {name: it for name, it in variants.items() if name == it or it not in _coupling.SYNAPSES}
 
 
 def _synapse(name: str, base: str) -> Model:
-    params = {key: float(library_synapses()[base]["params"][it]) for key, it in native_names(base).items()}
+    params = {key: float(_synapses()[base]["params"][it]) for key, it in native_names(base).items()}
     is_modulated = "dopamine" in base
     shared = params.keys() - SYNAPSE_STATE if "_hom" in name or is_modulated else set()
     weight = 0.5 if base == "vogels_sprekeler_synapse" else 1.0
-    defaults = {"weight": weight, "delay": 1.0, "receptor_type": 0, "weight_recorder": _NONE, **params}
+    defaults = {**_OF_EVERY_SYNAPSE, "weight": weight, **params}
     defaults |= {"volume_transmitter": _NONE} if is_modulated else {}
     defaults |= {"synapse_label": -1} if name.endswith("_lbl") else {}
-    fixed = {"element_type": "synapse", "has_delay": True, "requires_symmetric": False}
+    fixed = _FIXED_OF_SYNAPSES | {
+        "has_delay": base not in _coupling.WITHOUT_DELAY,
+        "requires_symmetric": base == _coupling.GAP,
+    }
     shared |= {"weight"} if name.startswith(("static_synapse_hom_w", "tsodyks_synapse_hom")) else set()
-    shared |= {"weight_recorder", "volume_transmitter"}
-    return Model(name, base, Role.SYNAPSE, defaults, fixed, shared=frozenset(shared))
+    return Model(name, base, Role.SYNAPSE, defaults, fixed, shared=_SYNAPSE_DEVICES | shared)
+
+
+def _installed_synapse(name: str, own: _installed.Installed) -> Model:
+    defaults = _OF_EVERY_SYNAPSE | own.params
+    defaults |= {"volume_transmitter": _NONE} if "on_modulator" in own.definition else {}
+    return Model(name, name, Role.SYNAPSE, defaults, _FIXED_OF_SYNAPSES, shared=_SYNAPSE_DEVICES)
+
+
+def _installed_neuron(name: str, own: _installed.Installed) -> Model:
+    defaults = _TRACES | own.params | own.variables
+    fixed = {key: it for key, it in {"frozen": False, **_OF_EVERY_NEURON}.items() if key not in defaults}
+    recordables, receptors = facts_of(name, {})
+    fixed |= {"element_type": "neuron", "recordables": recordables}
+    if needs_receptor_type(receptors):
+        fixed["receptor_types"] = {it: number for number, it in enumerate(receptors, 1)}
+    return Model(name, name, Role.NEURON, defaults, fixed, frozenset(own.variables))
+
+
+def needs_receptor_type(receptors: list[str]) -> bool:
+    """Tell whether a connection onto an installed model with these receptors has to say which it means."""
+    return len(receptors) > 1 and sorted(receptors) != ["negative", "positive"]
 
 
 def _neuron(name: str) -> Model:
@@ -266,17 +329,21 @@ def _neuron(name: str) -> Model:
     alone = _alone(name, {})
     params, initial, _ = _native.neuron_values(alone)
     defaults: Tree = {key: numbers[0] for key, numbers in params if "." not in key}
-    for key, value in _library_neurons()[name].items():
+    for key, value in _neurons()[name].items():
         if isinstance(value, bool | list):
             defaults[key.partition("[")[0]] = value if isinstance(value, bool) else np.array(value, float)
     variables = {key: float(_native.values_at_start(alone, (1, 0), 0, key)[0]) for key, _ in initial}
     fixed["recordables"], receptors = facts_of(name, {})
     if receptors and all(it.isupper() for it in receptors):
         fixed["receptor_types"] = {it: number for number, it in enumerate(receptors, 1)}
+    if _coupling.is_rate_unit(name):
+        fixed |= _OF_RATE_UNITS | (_OF_LINEAR_RATE_UNITS if name == "lin_rate_ipn" else {})
+        defaults |= {"alpha": np.inf} if "alpha" in defaults else {}
     if name == "iaf_psc_exp":
         fixed |= {"delta": 0.0, "rho": 0.01}
     return Model(name, name, Role.NEURON, {**_TRACES, **defaults, **variables}, fixed, frozenset(variables))
 
 
 def _alone(model: str, params: Tree) -> str:
-    return to_json({"populations": [{"name": model, "size": 1, "model": model, "params": params}]})
+    population = {"name": model, "size": 1, "model": model, "params": params}
+    return to_json({"populations": [population], **_installed.definitions([model])})

@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from ranvier.errors import ModelError
-from ranvier.nest import _difference_checks, _pairings, _pairs
-from ranvier.nest._arrays import Ints, groups
+from ranvier.nest import _by_row, _coupling, _difference_checks, _pairings, _pairs
+from ranvier.nest._arrays import Floats, Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._geometry import is_oversized, mask_of
@@ -37,6 +37,10 @@ def connect(
     """Connect two collections by a rule."""
     models = product({it.block.model for it in pre}, {it.block.model for it in post})
     has_devices = _check_models(network, list(models), synapses)
+    for synapse in (it for it in synapses if it.model.base in _coupling.SYNAPSES):
+        is_uniform = spec.rule == "all_to_all" and isinstance(synapse.values["weight"], float | int)
+        is_symmetric = spec.make_symmetric or (is_uniform and np.array_equal(_ids(pre), _ids(post)))
+        _coupling.check_connect(synapse.model.base, is_symmetric=is_symmetric, uses_wfr=network.uses_wfr)
     values = [spec.argument, *(value for it in synapses for value in it.values.values())]
     is_spatial = any(isinstance(it, Parameter) and it.is_spatial() for it in values)
     is_spatial |= spec.mask is not None or spec.p is not None or spec.use_on_source
@@ -77,6 +81,9 @@ def connect_arrays(
         for a, b in zip(*divmod(pairs, len(nodes.blocks)), strict=True)
     }
     has_devices = _check_models(network, list(models), synapses)
+    for synapse in synapses:
+        # NEST takes arrays as they are.
+        _coupling.check_connect(synapse.model.base, is_symmetric=True, uses_wfr=network.uses_wfr)
     _add_rows(network, sources, targets, spec, synapses, Sites(len(sources)), sources.shape, has_devices)
 
 
@@ -108,14 +115,15 @@ def _add_rows(
 ) -> None:
     kept = slice(None) if spec.allow_autapses else sources != targets
     each = [_columns(network, it, sites, shape, kept) for it in synapses]
-    for _, delays, kinds in each if has_devices else ():
+    for _, delays, kinds, _ in each if has_devices else ():
         _pairings.check_rows(network, *np.broadcast_arrays(sources[kept], targets[kept], delays, kinds))
     # NEST goes through a layer by its quadtree, and makes all synapses of one pair together.
     is_shuffled = bool(sites.places) or len(synapses) > 1 or spec.make_symmetric
-    for columns in each:
-        network.table.append(sources[kept], targets[kept], *columns, is_shuffled=is_shuffled)
-        if spec.make_symmetric:
-            network.table.append(targets[kept], sources[kept], *columns, is_shuffled=True)
+    for *columns, params in each:
+        for source, target in [(sources, targets), (targets, sources)][: 1 + spec.make_symmetric]:
+            rows = network.table.append(source[kept], target[kept], *columns, is_shuffled=is_shuffled)
+            if params:
+                _by_row.set_values(network, np.arange(rows.start, rows.stop), params)
 
 
 def _ids(parts: list[Part]) -> Ints:
@@ -177,8 +185,8 @@ def _shape_of_arrays(spec: ConnSpec, pre: End, post: End) -> tuple[int, ...] | N
 
 def _columns(
     network: Network, synapse: SynSpec, sites: Sites, shape: tuple[int, ...] | None, kept: Any
-) -> tuple[Any, Any, Any]:
-    """Return the weights, the delays and the kinds of the `kept` synapses, for the table."""
+) -> tuple[Any, Any, Any, dict[str, Floats]]:
+    """Return the weights, the delays and the kinds of the `kept` synapses, and the parameters that differ."""
     arrays, drawn_by_ranks = {}, {}
     for name, value in synapse.values.items():
         if isinstance(value, np.ndarray):
@@ -192,10 +200,12 @@ def _columns(
             except ModelError:
                 arrays[name] = evaluate(value, sites)[kept]
     weight, delay = (arrays.pop(name, synapse.values[name]) for name in ("weight", "delay"))
+    params = {name: arrays.pop(name) for name in list(arrays) if name not in OF_EVERY_SYNAPSE}
+    common = drawn_by_ranks | {name: synapse.model.defaults[name] for name in params}
     kinds: Any = np.empty(len(next(iter(arrays.values()))), np.int32) if arrays else None
     for rows in groups(*arrays.values()) if arrays else ():
         own = {name: float(it[rows[0]]) for name, it in arrays.items()}
-        kinds[rows] = network.table.number_of(synapse.kind(drawn_by_ranks | own))
-    kinds = kinds if arrays else network.table.number_of(synapse.kind(drawn_by_ranks))
+        kinds[rows] = network.table.number_of(synapse.kind(common | own))
+    kinds = kinds if arrays else network.table.number_of(synapse.kind(common))
     is_empty = not (sites.size if isinstance(kept, slice) else kept.any())
-    return weight, 0 if is_empty else network.delay_steps(delay), kinds
+    return weight, 0 if is_empty else network.delay_steps(delay), kinds, params

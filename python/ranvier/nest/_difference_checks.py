@@ -9,7 +9,8 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _dopamine, _signals
+from ranvier._fronts.library import library_synapses
+from ranvier.nest import _coupling, _dopamine, _signals
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role
 from ranvier.nest._differences import Difference
@@ -28,6 +29,7 @@ _READ_IN_EACH_STEP = {
     "*_clopath": "A_LT? Delta_T I_sp V_clamp V_th_* tau_V_th tau_u_bar_* tau_z theta_*",
     "gif_*": "Delta_V V_T_star lambda_0",
     "*_traub": "V_T",
+    "*_rate_ipn": "mu sigma g theta alpha beta rectify_*",
     "*_sfa_rr": "q_* tau_rr tau_sfa",
     "iaf_bw_2001": "conc_Mg2 tau_AMPA tau_GABA",
     "izhikevich ignore_and_fire": "*",
@@ -41,6 +43,9 @@ _READ_IN_EACH_STEP = {
     "ppd_sup_generator": "relative_amplitude",
     "mip_generator": "p_copy",
 }
+# The other rules that read the list of spikes which NEST keeps with their target.
+_PAIRING = {"stdp_synapse", "stdp_pl_synapse_hom", "stdp_triplet_synapse", "vogels_sprekeler_synapse"}
+_PAIRING |= {"stdp_nn_symm_synapse", "stdp_nn_restr_synapse", "stdp_nn_pre_centered_synapse"}
 # A `lazy` synapse takes its target's spikes early only once its source has been silent for so many ms.
 _LAZY_SILENCE_MS = 2000
 
@@ -49,12 +54,14 @@ def check_create() -> None:
     """Check a call of `Create`."""
     if kernel.is_prepared:
         Difference.PREPARED.report(what="new nodes")
+    _check_values_on_their_way("create all nodes before the first Simulate")
 
 
 def check_connect(ends: list[tuple[Model, Model]]) -> None:
     """Check a call of `Connect` that joins these pairs of models."""
     if kernel.is_prepared and any(target.role != Role.SPIKE_RECORDER for _, target in ends):
         Difference.PREPARED.report(what="new connections")
+    _check_values_on_their_way("connect all nodes before the first Simulate")
     if kernel.runner and any(not (source.is_device or target.is_device) for source, target in ends):
         with kernel.running() as runner:
             has_spikes_on_their_way = runner.may_have_undelivered_spikes()
@@ -87,7 +94,7 @@ def check_nodes(part: Part, copies: Block, names: Collection[str]) -> None:
     """Check a `set` that gives these nodes the values which their copies have under these names."""
     block, indices, _ = part
     model = block.model
-    if kernel.is_prepared and model.role < Role.SPIKE_RECORDER:
+    if kernel.is_prepared and model.role < Role.SPIKE_RECORDER and not model.is_installed:
         # Without its exponential term, an `aeif` neuron of NEST fires at the `V_th` of the last `Prepare`.
         has_hard_threshold = "Delta_T" in block.values and not block.column("Delta_T", indices).all()
         for name in (it for it in names if it not in model.variables):
@@ -112,7 +119,8 @@ def check_synapses(kind: Kind, name: str) -> None:
 def may_have_learnt_early(kind: Kind, name: str) -> bool:
     """Tell whether `check_nearest_neighbours` applies to a new value of this property."""
     is_late = kernel.network.slice_end * kernel.network.dt >= _LAZY_SILENCE_MS
-    return is_late and kind.base.startswith("stdp_nn_") and name in ("weight", "lambda", "mu_plus")
+    is_nearest_neighbour = kind.base.startswith("stdp_nn_") and kind.base in library_synapses()
+    return is_late and is_nearest_neighbour and name in ("weight", "lambda", "mu_plus")
 
 
 def check_nearest_neighbours(projection: int, pairs: Ints, name: str) -> None:
@@ -133,6 +141,10 @@ def check_run(ms: float, *, prepares: bool) -> None:
         network.unfinished_loops.clear()
     if not network.has_run:
         _check_clopath()
+    if network.step % (length := network.delay_extremes[0]):
+        _check_values_on_their_way(
+            f"end the Simulate before this one at a multiple of {network.ms(length):g} ms"
+        )
     for block in network.nodes.blocks:
         if block.model.role == Role.TRANSMITTER:
             _check_intervals(block, network.step + steps)
@@ -168,6 +180,14 @@ def _spike_recorders_of(block: Block) -> Ints:
     return np.unique(table.target[table.between(block.first + np.arange(block.size), ids)])
 
 
+def _check_values_on_their_way(fix: str) -> None:
+    """Check a call at which NEST empties the buffers of gap junctions and rate connections."""
+    network = kernel.network
+    kinds = *network.table.kinds, *(it.kind for it in network.rules)
+    if network.step and any(it.base in _coupling.SYNAPSES for it in kinds):
+        Difference.LOST_VALUES.report(fix=fix)
+
+
 def _check_clopath() -> None:
     """NEST keeps a neuron's depression for `max_delay` and a step, and reads it up to `min_delay` late."""
     network, table = kernel.network, kernel.network.table
@@ -183,10 +203,25 @@ def _check_intervals(transmitters: Block, until: int) -> None:
     network = kernel.network
     length = network.delay_extremes[0]
     ends = transmitters.column("deliver_interval", np.arange(transmitters.size)) * length
-    if len(passed := ends[(ends > length) & (network.step < ends) & (ends <= until)]):
-        models = {it.model: it for it in (*network.table.kinds, *(rule.kind for rule in network.rules))}
-        if any(_dopamine.interval_steps(network, it) in passed.tolist() for it in models.values()):
-            Difference.DELIVER_INTERVAL.report()
+    if not (passed := ends[(network.step < ends) & (ends <= until)].tolist()):
+        return
+    kinds = {it.model: it for it in (*network.table.kinds, *(rule.kind for rule in network.rules))}
+    intervals = {name: _dopamine.interval_steps(network, it) for name, it in kinds.items()}
+    modulated = [name for name, steps in intervals.items() if steps in passed]
+    if any(intervals[name] != length for name in modulated):
+        Difference.DELIVER_INTERVAL.report()
+    others = [name for name, it in kinds.items() if it.base in _PAIRING]
+    if modulated and others and len(both := np.intersect1d(_targets_of(modulated), _targets_of(others))):
+        Difference.BESIDE_DOPAMINE.report(node=both[0])
+
+
+def _targets_of(models: list[str]) -> Ints:
+    """Return the nodes on which synapses of these models can end."""
+    network, table = kernel.network, kernel.network.table
+    is_chosen = np.array([it.model in models for it in table.kinds], bool)
+    rules = (it for it in network.rules if it.rows is None and it.kind.model in models)
+    drawn = [part.block.first + part.indices for rule in rules for part in rule.targets]
+    return np.concatenate([table.target[is_chosen[table.kind]], *drawn])
 
 
 def _check_pause(block: Block, index: int, changed: dict[str, Any], names: Collection[str]) -> None:

@@ -64,10 +64,25 @@ class Difference(Enum):
         "NEST forgets some spikes of a dopamine synapse's target at the end of a deliver_interval above 1",
         "set the deliver_interval to 1, or make it longer than the whole simulation",
     )
+    BESIDE_DOPAMINE = (
+        "a `Simulate` with dopamine synapses and other STDP onto one neuron",
+        "NEST hides some spikes of neuron {node} from its other plastic synapses, since it has dopamine ones",
+        "make the deliver_interval longer than the whole simulation",
+    )
     CLOPATH = (
         "a `Simulate` with a `clopath_synapse`",
         "NEST loses some depression of a clopath_synapse with so short a max_delay",
         "call nest.set(min_delay={least:g}, max_delay={most:g}) before the first Connect",
+    )
+    WAVEFORM_RELAXATION = (
+        "a `Connect` of gap junctions or instantaneous rate connections, with `use_wfr`",
+        "NEST would solve a {model} by waveform relaxation, and Ranvier takes one step after the other",
+        "call nest.set(use_wfr=False) before the first Create, and choose a fine resolution",
+    )
+    LOST_VALUES = (
+        "a late `Create` or `Connect`, or a pause within a `min_delay`, with gap junctions or rates",
+        "NEST would lose the voltages or rates that are on their way",
+        "{fix}",
     )
     NMDA_OFFSETS = (
         "a `Simulate` that records the spikes of an `iaf_bw_2001`",

@@ -7,8 +7,8 @@ end count twice, and the modulator's count as if they had come before it.
 
 from __future__ import annotations
 
+from ranvier._fronts.library import library_synapses
 from ranvier._tree import Tree
-from ranvier.nest._catalog import library_synapses
 from ranvier.nest._network import LAST_STEP, Network
 from ranvier.nest._synapses import Kind
 
@@ -71,10 +71,8 @@ _RULE = {
 }
 
 
-def synapse_models(projections: list[Tree]) -> Tree | None:
-    """Return those that a model with these projections has to define."""
-    if not any(it.get("synapse_model") == NAME for it in projections):
-        return None
+def synapse_models() -> Tree:
+    """Return the rule's entry for a model file."""
     params = library_synapses()["stdp_dopamine_synapse"]["params"] | {"interval": 1, "min_delay": 1}
     return {NAME: _RULE | {"params": params}}
 
@@ -91,10 +89,15 @@ def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
     }
 
 
+def passed_on(network: Network, kind: Kind) -> str:
+    """Name the variable in which synapses that learn have the weight of their last spike."""
+    return CARRIED if interval_steps(network, kind) else "w"
+
+
 def interval_steps(network: Network, kind: Kind) -> int | None:
     """Return the length of an interval, if these synapses have this rule."""
     transmitters = network.catalog[kind.model].defaults.get("volume_transmitter", ())
-    if not len(transmitters):
+    if kind.base != "stdp_dopamine_synapse" or not len(transmitters):
         return None
     block = network.nodes.block_of(node := int(transmitters[0]))
     return min(

@@ -46,7 +46,7 @@ _SETTINGS: dict[str, Any] = {
     "local_num_threads": 1,
 }
 
-# These only tune NEST's own speed and memory, or how it solves models that Ranvier lacks.
+# These only tune NEST's own speed and memory, or its waveform relaxation.
 # They are kept, and do nothing.
 _OF_NESTS_PERFORMANCE: dict[str, Any] = {
     "adaptive_spike_buffers": True,
@@ -65,8 +65,6 @@ _OF_NESTS_PERFORMANCE: dict[str, Any] = {
     "spike_buffer_shrink_spare": 0.1,
     "update_time_limit": np.inf,
     "use_compressed_spikes": True,
-    "use_wfr": True,
-    "wfr_comm_interval": 1.0,
     "wfr_interpolation_order": 3,
     "wfr_max_iterations": 15,
     "wfr_tol": 0.0001,
@@ -155,6 +153,8 @@ class Kernel:
             network.dt,
             network.tics_per_ms,
             network.delay_limits,
+            network.uses_wfr,
+            network.wfr_comm_interval,
             dict(self.settings),
             self.verbosity,
             self._threads,
@@ -172,6 +172,8 @@ class Kernel:
                 network.dt,
                 network.tics_per_ms,
                 network.delay_limits,
+                network.uses_wfr,
+                network.wfr_comm_interval,
                 self.settings,
                 self.verbosity,
                 self._threads,
@@ -204,6 +206,12 @@ class Kernel:
                 self.verbosity = VerbosityLevel(value)
             elif name in ("local_num_threads", "total_num_virtual_procs"):
                 self._threads = self.settings["local_num_threads"] = int(value)
+            elif name == "use_wfr":
+                if bool(value) != network.uses_wfr and network.nodes.count:
+                    raise NESTErrors.KernelException("set use_wfr before anything is created")
+                network.uses_wfr = bool(value)
+            elif name == "wfr_comm_interval":
+                network.wfr_comm_interval = float(value)
             elif name in self.settings:
                 self.settings[name] = os.fspath(value) if name == "data_path" else value
             elif name == "biological_time" and value != self.get(name):
@@ -313,7 +321,9 @@ class Kernel:
             "tics_per_ms": lambda: network.tics_per_ms,
             "tics_per_step": lambda: network.tics_per_step,
             "total_num_virtual_procs": lambda: self.settings["local_num_threads"],
+            "use_wfr": lambda: network.uses_wfr,
             "verbosity": lambda: self.verbosity,
+            "wfr_comm_interval": lambda: network.wfr_interval,
         }
 
     def _delay_extreme(self, which: int) -> float:

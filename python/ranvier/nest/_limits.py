@@ -10,7 +10,7 @@ import numpy as np
 
 from ranvier._tree import checked
 from ranvier.errors import ModelError
-from ranvier.nest import _beyond_wmax
+from ranvier.nest import _coupling, _installed
 from ranvier.nest._arrays import Floats, Ints, among
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, Unsupported, refuse
@@ -38,14 +38,25 @@ def check_synapses(kind: Kind, name: str) -> None:
     """Refuse a new value of this property for synapses that have been simulated."""
     if name == "delay":
         refuse("new delays after Simulate", "set them before")
+    if name == "weight" and kind.base in _coupling.SYNAPSES:
+        refuse(f"a new weight for these {kind.model} after Simulate", "set it before")
     is_drawn = any(isinstance(it, str) for _, it in kind.params)
-    if name.startswith("tau") or name in ("U", "Wmin", "Wmax", "b") or is_drawn:
+    if own := _installed.models.get(kind.base):
+        shapes_state = own.shapes_its_state(name)
+    else:
+        shapes_state = name.startswith("tau") or name in ("U", "Wmin", "Wmax", "b")
+    if shapes_state or is_drawn:
         refuse(f"a new {name} for these {kind.model} after Simulate", "set it before")
 
 
 @lru_cache
 def check_params(kind: Kind, dt: float) -> None:
     """Refuse those of synapses that the ranks would, which would end the simulation."""
+    if kind.base in _installed.models:
+        # Its equations may read any variable of the target, so only the whole model can be checked.
+        return
+    if "Wmax" in kind.by_row:
+        kind = kind.with_values({"Wmax": kind.bounds.clip(-1, 1).sum()})
     cell = {
         "name": "neuron",
         "size": 1,
@@ -70,17 +81,19 @@ def check_neurons(network: Network, copies: Block) -> None:
     block = replace(copies, layer=None)
     entries = Placement(network).add_neurons(block, np.arange(block.size), at_rest=False)
     try:
-        checked({"dt": network.dt, "populations": entries})
+        checked({"dt": network.dt, "populations": entries, **_installed.definitions([block.model.base])})
     except ModelError as error:
         raise NESTErrors.BadProperty(error.message) from None
 
 
-def check_weights(kind: Kind, weights: Floats, limit: float) -> None:
-    """The same for new weights of synapses, whose projections all have at least this `limit`."""
+def check_weights(kind: Kind, weights: Floats) -> None:
+    """The same for new weights of synapses."""
     low, high = kind.bounds
     if kind.clips_later:
-        limit = limit if _beyond_wmax.is_written_out(kind) else np.inf
-        low, high = (min(low, -limit), 0) if low < 0 else (0, max(high, limit))
+        if high >= -low:
+            high = np.inf
+        elif "Wmin" not in dict(kind.params):
+            low = -np.inf
     if len(wrong := weights[~((low <= weights) & (weights <= high) & np.isfinite(weights))]):
         refuse(f"a weight of {wrong[0]:g} for these {kind.model}", f"give one from {low:g} to {high:g}")
 

@@ -52,6 +52,8 @@ class Network:
         unfinished_loops: By collection and property, where a loop over the connections has to go on and with
             which value, so that NEST's order does not matter.
         seeds_of_laws: For each distribution that ranks draw for a list, the `rng_seed` of its `Connect`.
+        uses_wfr: The kernel's `use_wfr`.
+        wfr_comm_interval: The kernel's, as the script has given it.
         delay_limits: The least and the greatest delay, in steps, if the script has set them.
     """
 
@@ -62,6 +64,7 @@ class Network:
         self.changed_nodes: defaultdict[Block, dict[str, list[Ints]]] = defaultdict(dict)
         self.changed_weights: list[Ints] = []
         self.are_kinds_changed = self.has_shown_draws = self.may_follow_draws = False
+        self.uses_wfr, self.wfr_comm_interval = True, 1.0
         self.delay_limits: tuple[int, int] | None = None
         self._delays: tuple[int, int] | None = None
         self._streams = Counter[int]()
@@ -223,9 +226,17 @@ class Network:
                 if high == NEVER
                 else f"{low * self.dt:g} to {high * self.dt:g} ms"
             )
-            raise NESTErrors.BadDelay(f"a delay comes to {wrong:g} ms, and this network takes {allowed}")
+            advice = "" if wrong else ". As in NEST none is 0, but ranvier.Model and ranvier.brian2 have that"
+            raise NESTErrors.BadDelay(
+                f"a delay comes to {wrong:g} ms, and this network takes {allowed}{advice}"
+            )
         known = self._delays or (NEVER, 0)
         self._delays = min(known[0], int(least)), max(known[1], int(most))
+
+    @property
+    def wfr_interval(self) -> float:
+        """The ms between two of NEST's exchanges for gap junctions and instantaneous rate connections."""
+        return max(self.wfr_comm_interval, self.dt) if self.uses_wfr else self.dt
 
     @property
     def delay_extremes(self) -> tuple[int, int]:

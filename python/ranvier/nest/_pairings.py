@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import numpy as np
 
+from ranvier.nest import _coupling
 from ranvier.nest._arrays import Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
@@ -27,6 +28,7 @@ def check_models(network: Network, source: Model, synapse: Model, target: Model)
         raise NESTErrors.IllegalConnection(
             f"a {source.name} sends nothing that a {target.name} takes{advice}"
         )
+    _coupling.check_models(source, synapse, target, is_meter=source.role == Role.METER)
     is_static, is_plastic = synapse.base == "static_synapse", learns(synapse.base)
     if not (is_static or source.role in _SPIKING) or (is_plastic and target.role > Role.PARROT):
         raise NESTErrors.IllegalConnection(
@@ -37,7 +39,7 @@ def check_models(network: Network, source: Model, synapse: Model, target: Model)
         refuse(f"a {synapse.name} from a {source.name}", "put a parrot_neuron behind that")
     check_weight_recorder(synapse, synapse.defaults["weight_recorder"])
     if network.has_run and target.role <= Role.PARROT and not is_static:
-        refuse("new synapses with a state after Simulate", "connect them before, or use a static_synapse")
+        refuse(f"a new {synapse.name} after Simulate", "connect them before, or use a static_synapse")
     if network.has_run and target.role == Role.PARROT and source.role <= Role.PARROT:
         refuse("connecting a neuron to a parrot after Simulate", "connect them before")
     if network.has_run and target.role == Role.TRANSMITTER:

@@ -12,8 +12,9 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron, member
 from ranvier._tree import Tree, given
+from ranvier.nest import _coupling, _installed
 from ranvier.nest._arrays import Flags, Ints, groups
-from ranvier.nest._catalog import Role, facts_of, original
+from ranvier.nest._catalog import Role, facts_of, needs_receptor_type, original
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Block
@@ -31,13 +32,15 @@ _PARROT = {
 }
 
 # A population has one value of each of these, as it has of each flag and each list.
-_OF_A_POPULATION = "tau_minus", "tau_minus_triplet", "alpha", "tau_rise_NMDA", "tau_decay_NMDA"
+_OF_TRACES = "tau_minus", "tau_minus_triplet"
+_OF_A_POPULATION = *_OF_TRACES, "alpha", "tau_rise_NMDA", "tau_decay_NMDA"
 # Scripts give these an infinite or a huge value to switch them off. A model file takes up to this size.
 _BOUNDS, _LARGEST = ("V_th", "V_min"), 1e15
 # NEST rounds these to tics before it rounds them up to steps.
 _PERIODS = "t_ref", "t_clamp"
-# These models fire with their defaults, and not with these parameters.
+# These models are active with their defaults, and not with these parameters.
 _AT_REST = {"hh_cond_exp_traub": {"g_Na": 0.0}, "ignore_and_fire": {"rate": 1e-9}}
+_AT_REST |= {f"{it}_rate_ipn": {"sigma": 0.0, "g": 0.0} for it in ("lin", "tanh", "sigmoid", "threshold_lin")}
 
 
 @dataclass(eq=False)
@@ -73,6 +76,10 @@ class Population:
         ports: dict[int, Any] = {0: None}
         if self.model == "parrot_neuron":
             ports = {0: "input", 1: "mute"}
+        elif self.model in _installed.models:
+            ports = dict(enumerate(self.receptors, 1)) if needs_receptor_type(self.receptors) else ports
+            # A list of receptors is numbered from 1, also while it has one item.
+            ports |= {1: None} if len(self.receptors) == 1 else {}
         elif any(it.isupper() or it.endswith("_1") for it in self.receptors):
             ports = {it: it for it in range(1, len(self.receptors) + 1)}
         if port not in ports:
@@ -140,6 +147,8 @@ class Placement:
         """Add them as neurons, and return their entries. Those `at_rest` lack all that can be set later."""
         indices, defaults = block.indices(places), original(block.model.base).defaults
         structural = [name for name in defaults if is_structural(block, name)]
+        # As in NEST, a variable does not follow the parameters from which its default was worked out.
+        pinned = _installed.models[block.model.base].computed if block.model.is_installed else ()
         entries = []
         for start, stop in pairwise(_cuts(block, indices, structural)):
             own = indices[start:stop]
@@ -148,7 +157,7 @@ class Placement:
                 "initial": {},
             }
             for name in structural if at_rest else defaults:
-                if name in block.each or block.values[name] is not defaults[name]:
+                if name in block.each or block.values[name] is not defaults[name] or name in pinned:
                     table = "initial" if name in block.model.variables else "params"
                     tables[table][name] = native_values(self._network, block, name, own)
             is_parrot, lists = (
@@ -170,21 +179,25 @@ class Placement:
         return {"name": name, "size": len(ids), "model": model, "record": {"spikes": False}}
 
 
-def neuron_models() -> Tree:
-    """Return those that take the place of the library's."""
-    return {"parrot_neuron": _PARROT}
+def neuron_models(used: set[str]) -> Tree:
+    """Return those that take the place of the library's models with these names."""
+    own = {it: _PARROT if it == "parrot_neuron" else _coupling.neuron_model(it) for it in sorted(used)}
+    return {name: it for name, it in own.items() if it}
 
 
 def is_structural(block: Block, name: str) -> bool:
     """Tell whether all neurons of a population have to agree in this property."""
-    return name in _OF_A_POPULATION or isinstance(block.model.defaults[name], bool | np.ndarray)
+    names = _OF_TRACES if block.model.is_installed else _OF_A_POPULATION
+    return name in names or isinstance(block.model.defaults[name], bool | np.ndarray)
 
 
 def native_values(network: Network, block: Block, name: str, indices: Ints) -> Any:
     """Spell a property of these nodes, which lie in one population."""
-    if name == "asc_init":
+    if name == "asc_init" and not block.model.is_installed:
         # NEST's neurons take their state from the prototype, before this can be set.
         return [0.0] * len(block.value(name, indices[0]))
+    if name == "alpha" and block.model.base == "threshold_lin_rate_ipn":
+        return min(float(block.value(name, indices[0])), _LARGEST)
     if is_structural(block, name):
         return np.asarray(block.value(name, indices[0])).tolist()
     values = block.each[name][indices] if name in block.each else block.values[name]

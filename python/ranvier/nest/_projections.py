@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, replace
+from itertools import chain
 from typing import Any
 
 import numpy as np
 
+from ranvier._fronts import beyond_wmax
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
-from ranvier.nest import _beyond_wmax, _dopamine
+from ranvier.nest import _coupling, _dopamine, _short_term
 from ranvier.nest._arrays import Floats, Ints, among, groups, ranges
-from ranvier.nest._catalog import learns
+from ranvier.nest._catalog import learns, native_names
 from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
@@ -40,6 +42,8 @@ class Projection:
         is_sorted: Whether the rows are in the order in which the ranks list them.
         heaviest: The greatest weight for which the ranks have made room, once it has rows.
         limit: The size up to which it takes weights beyond `Wmax`, if it does.
+        listed: If its kind has parameters `ByRow`, its list as the ranks have it, and the rows of that.
+        bounds: Those of its weights, if it has short-term plasticity in the form of equations.
     """
 
     number: int
@@ -53,17 +57,20 @@ class Projection:
     is_sorted: bool = False
     heaviest: float = 1.0
     limit: float = 0.0
+    listed: tuple[FromArrays, Ints] | None = None
+    bounds: tuple[float, float] | None = None
 
     def is_beyond(self, size: float) -> bool:
         """Tell whether it needs more room for a weight of this size, which its synapses would clip later."""
-        return self.kind.clips_later and size > max(self.limit, *np.abs(self.kind.bounds))
+        bounds = np.abs(self.kind.bounds)
+        return self.kind.clips_later and size > max(self.limit, *bounds[np.isfinite(bounds)])
 
-    def room_for(self, size: float) -> Tree:
-        """Return the keys that it needs for such a weight, and note that it gets them."""
+    def make_room(self, size: float) -> float | None:
+        """Raise its `limit` if a weight of this size `is_beyond` that, and return the new one."""
         if not self.is_beyond(size):
-            return {}
+            return None
         self.limit = 2 * float(size)
-        return _beyond_wmax.keys_for(self.kind, self.limit)
+        return self.limit
 
 
 class Projections:
@@ -96,8 +103,10 @@ class Projections:
         rule.projection = self._add(rule.kind, rule).number
         keys = {"source": ends[0], "target": ends[1], **rule.keys, **self._model_keys(rule.kind)}
         keys["stream"] = self._network.wired_by(keys["stream"], rule.seed, rule.kind)
-        if rule.kind.clips_later and isinstance(keys["weight"], float):
-            keys |= self.all[-1].room_for(abs(keys["weight"]))
+        if rule.kind.base == _coupling.DELAYED:
+            keys["value_delay"] = self._network.ms(_coupling.native_delay(rule.kind.base, rule.shortest))
+        if isinstance(keys["weight"], float) and (limit := self.all[-1].make_room(abs(keys["weight"]))):
+            keys = beyond_wmax.with_limit(keys, limit)
         return given(**keys, receptor=receptors.pop())
 
     def add_rows(self, rows: Ints) -> list[Tree]:
@@ -144,6 +153,30 @@ class Projections:
         listed = FromArrays(ends[0], ends[1], projection.weights, table.delay[rows] * self._network.dt)
         return dict.fromkeys(projection.rule.keys.keys() - {"stream"}) | {"rule": self.lists.add(listed)}
 
+    def with_new_values(self, projection: Projection, kind: Kind) -> Tree:
+        """Return the keys for the parameters `ByRow` of its present `kind`, if the script has changed any."""
+        if not projection.listed:
+            return {}
+        (listed, rows), values = projection.listed, self._values(kind, projection.listed[1])
+        if all(np.array_equal(it, (listed.values or {}).get(name, ())) for name, it in values.items()):
+            return {}
+        projection.listed = replace(listed, values=values), rows
+        return {"rule": self.lists.add(projection.listed[0]), "params": dict.fromkeys(values)}
+
+    def as_equations(self, projection: Projection) -> Tree:
+        """Return the keys with which it follows the equations of short-term plasticity, and note that."""
+        network, rule = self._network, projection.rule
+        listed = self._table.weight[projection.rows] * (
+            1 if projection.factors is None else projection.factors
+        )
+        drawn = (it.weight for it in rule.pieces(None, None)) if rule else ()
+        # The ranks may still have other weights than the table.
+        weights = chain([listed, projection.weights], drawn)
+        extremes = [(it.min(initial=0), it.max(initial=0)) for it in weights]
+        ends = [*(projection.bounds or ()), *(2 * np.ravel(extremes))]
+        projection.bounds = (float(min(ends)), float(max(ends))) if any(ends) else (0.0, 1.0)
+        return _short_term.keys_for(projection.kind, network.ms(network.delay_extremes[0]), projection.bounds)
+
     def present_kind(self, projection: Projection) -> Kind:
         """Return the kind that the script has given to its synapses by now."""
         if not len(projection.rows):
@@ -180,9 +213,15 @@ class Projections:
         )
         return source if projection.relays is None else projection.relays, target
 
+    def _values(self, kind: Kind, rows: Ints) -> dict[str, Floats]:
+        """Return the further columns of a list of these rows."""
+        return {native_names(kind.base)[it]: self._table.values[it][rows] for it in kind.by_row}
+
     def _model_keys(self, kind: Kind) -> Tree:
         """Return all that a projection says of its synapse model."""
         network, table, keys = self._network, self._table, kind.native_keys()
+        if kind.base in _coupling.SYNAPSES:
+            return _coupling.model_keys(kind.base, uses_wfr=network.uses_wfr)
         if learns(kind.base):
             # NEST's synapses see a spike when it is delivered, which is in the next slice.
             keys["latency"] = network.ms(network.delay_extremes[0])
@@ -225,9 +264,13 @@ class Projections:
             kind = table.kinds[table.kind[rows[at[0]]]]
             receptor = placement.populations[owners[at[0]]].receptor(kind.receptor)
             (source, from_), (target, onto) = (self._whole_populations(it[at]) for it in (sources, targets))
-            listed = FromArrays(from_, onto, weights[at], table.delay[rows[at]] * self._network.dt)
+            delays = _coupling.native_delay(kind.base, table.delay[rows[at]])
+            listed = FromArrays(from_, onto, weights[at], delays * self._network.dt)
             ends = {"source": source, "target": target}
-            if receptor == "input":
+            is_repeated = (
+                receptor == "input" and placement.populations[owners[at[0]]].model == "parrot_neuron"
+            )
+            if is_repeated:
                 # A parrot repeats a spike whatever its weight is, so a weight learns at its other port.
                 plain = (
                     kind if kind.base == "bernoulli_synapse" else Kind("static_synapse", "static_synapse", ())
@@ -238,9 +281,15 @@ class Projections:
                 self.all[-1].rows = rows[at] if plain is kind else rows[:0]
                 if not learns(kind.base):
                     continue
-            entries.append(self._add_list(kind, listed, ends, "mute" if receptor == "input" else receptor))
+            listed = replace(listed, values=(values := self._values(kind, rows[at])))
+            entries.append(self._add_list(kind, listed, ends, "mute" if is_repeated else receptor))
             self.adopt_rows(self.all[-1], rows[at], weights[at])
-            entries[-1] |= self.all[-1].room_for(np.abs(weights[at]).max())
+            if values:
+                self.all[-1].listed = listed, rows[at]
+                self.all[-1].limit = float(np.abs(values.get("Wmax", 0.0)).max())
+                entries[-1] |= self.as_equations(self.all[-1]) if _short_term.applies_to(kind) else {}
+            if limit := self.all[-1].make_room(np.abs(weights[at]).max()):
+                entries[-1] = beyond_wmax.with_limit(entries[-1], limit)
             if factors is not None:
                 self.all[-1].relays, self.all[-1].factors = sources[at], factors[at]
         return entries

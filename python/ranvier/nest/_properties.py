@@ -35,7 +35,7 @@ def is_sequence(value: object) -> bool:
 def names_of(block: Block) -> list[str]:
     """Return the properties that these nodes have."""
     names = [*_OF_EVERY_NODE, *block.model.fixed, *block.model.defaults]
-    names = [it for it in names if it != "Ca" or not kernel.network.has_run]
+    names = [it for it in names if it != "Ca" or it in block.values or not kernel.network.has_run]
     return sorted(names + ["events", "filenames", "n_events"] * ("record_to" in block.values))
 
 

@@ -10,6 +10,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,12 +18,12 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._clock import Clock
-from ranvier._fronts import segments
+from ranvier._fronts import beyond_wmax, segments
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.errors import ModelError, RanvierError
 from ranvier.model import Model
-from ranvier.nest import _beyond_wmax, _dopamine
+from ranvier.nest import _coupling, _dopamine, _installed, _short_term
 from ranvier.nest._arrays import Floats, Ints
 from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._network import LAST_STEP
@@ -32,8 +33,10 @@ from ranvier.reading import Run
 from ranvier.simulation import Simulation
 from ranvier.stimulation import put_stimuli
 
-# A stretch of more steps times neurons is a launch, which shows its progress and ends with a commit.
+# A stretch of more steps times neurons lies between two commits, which count the spikes so far.
 _MOST_WITHOUT_COMMIT = 10**8
+# The ranks hold the spikes of a stretch that is no launch. So a long one is cut into pieces of so many steps.
+_STEPS_AT_ONCE = 1000
 _DISTORTED = re.compile(r"projections\[(\d+)\]\.weight: .* would be distorted, .* in steps of (\S+):")
 
 
@@ -108,8 +111,14 @@ class Ranks:
             self._do(action)
         self._tree["drawn_with_seed"] = self._options["seed"]
 
-    def limit_weights(self, number: int, keys: Tree) -> None:
-        """Give a projection the keys for heavier weights, from time 0 on."""
+    def limit_weights(self, number: int, limit: float) -> None:
+        """Let a projection have weights of this size, from time 0 on."""
+        projections = self._tree["projections"]
+        projections[number] = beyond_wmax.with_limit(projections[number], limit)
+        self._is_current = False
+
+    def redefine_projection(self, number: int, keys: Tree) -> None:
+        """Give a projection other keys from time 0 on."""
         self._tree["projections"][number] |= keys
         self._is_current = False
 
@@ -149,7 +158,10 @@ class Ranks:
         self._starts += 1
         self._dismiss_trailer()
         if digest and digest != self.results().digest:
-            refuse("this addition after Simulate, with which the past came out differently", "make it before")
+            refuse(
+                "this addition or heavier weight after Simulate, with which the past came out differently",
+                "make it before",
+            )
 
     def record(self, records: dict[str, Tree]) -> None:
         """Give populations a new `record`."""
@@ -167,7 +179,7 @@ class Ranks:
         def action(simulation: Simulation) -> None:
             model = simulation.model
             entry = model._tree["projections"][number]
-            params = entry.get("params", {}) | keys.get("params", {})
+            params = given(**entry.get("params", {}) | keys.get("params", {}))
             model._tree["projections"][number] = given(**entry | keys | {"params": params or None})
             model._lists = self._lists
             model._note_change()
@@ -201,11 +213,21 @@ class Ranks:
         start, self._step = self._step, until
         self.is_looking_ahead = False
         size = sum(it["size"] for it in self._tree["populations"])
-        if size and ((until - start) * size > _MOST_WITHOUT_COMMIT or (self._store and not start)):
+        is_long = (until - start) * size > _MOST_WITHOUT_COMMIT
+        # A launch shows its progress and waits for its commit, but it also loads all learnt weights.
+        learns = any("latency" in it for it in self._tree["projections"])
+        wants_launch = self._store or self._options["progress"] or not learns
+        if size and ((is_long and wants_launch) or (self._store and not start)):
             self._do(_Advance(start, until, is_launch=True))
             return None
-        spikes = self._do(_Advance(start, until, is_launch=False))
-        return (np.empty(0, np.uint32),) * 2 if spikes is None else (spikes.steps, spikes.neurons)
+        starts = range(start, until, max(_MOST_WITHOUT_COMMIT // (size or 1), _STEPS_AT_ONCE))
+        commit = [_begin_commit] if is_long else []
+        advances = [_Advance(*it, is_launch=False) for it in pairwise([*starts, until])]
+        actions: list[Callable[[Simulation], Any]] = [*commit, *advances, *commit]
+        pieces = [self._do(it) for it in actions]
+        none, found = np.empty(0, np.uint32), [it for it in pieces if it is not None]
+        steps, neurons = [it.steps for it in found], [it.neurons for it in found]
+        return np.concatenate([none, *steps]), np.concatenate([none, *neurons])
 
     def values(self, population: str, name: str) -> Floats:
         """Return a variable of all neurons of a population."""
@@ -215,11 +237,9 @@ class Ranks:
     def look_ahead(self, until: int) -> None:
         """Have `weights` tell those of a later step, until the next `advance`. That changes nothing."""
         try:
-            if not self.is_looking_ahead:
-                assert self.simulation
-                self._fork(self.results(), self.simulation.model)
-            assert self._scout
-            self._scout.advance(until * self._dt - self._scout.time)
+            assert self.simulation
+            scout = self._fork(self.results(), self.simulation.model)
+            scout.advance(until * self._dt - scout.time)
         except RanvierError as error:
             self.dismiss_copies()
             raise UnsupportedNow(
@@ -312,6 +332,11 @@ class Ranks:
         assert self.simulation
         return self.simulation.results
 
+    def results_ahead(self) -> Run:
+        """The same for the steps of `look_ahead`."""
+        assert self._scout
+        return self._scout.results
+
     def count_spikes(self, through: int) -> int:
         """Return the number of all spikes through a step. The store knows that only at its commits."""
         if not (through and self.has_begun):
@@ -332,19 +357,28 @@ class Ranks:
 
     def _first_model(self) -> Model:
         used = {it["model"] for it in self._tree["populations"]}
-        own = {name: it for name, it in neuron_models().items() if name in used}
+        own = neuron_models(used)
         model = Model()
         model._lists = self._lists
         projections = self._tree["projections"]
-        rules = (_dopamine.synapse_models(projections) or {}) | _beyond_wmax.synapse_models(
-            projections
-        ) or None
-        return model._adopt(checked(given(**self._tree, neuron_models=own or None, synapse_models=rules)))
+        named, dopamine = {it.get("synapse_model") for it in projections}, _dopamine.synapse_models()
+        rules = {name: it for name, it in dopamine.items() if name in named}
+        rules |= beyond_wmax.synapse_models(projections, dopamine) | _short_term.synapse_models(projections)
+        rules |= _coupling.synapse_models(projections)
+        installed = _installed.definitions([*used, *named])
+        own, rules = own | installed.get("neuron_models", {}), rules | installed.get("synapse_models", {})
+        return model._adopt(
+            checked(given(**self._tree, neuron_models=own or None, synapse_models=rules or None))
+        )
 
     def _do(self, action: Callable[[Simulation], Any]) -> Any:
         result = action(self.simulation) if self.simulation and self._is_current else None
         self._history.append(action)
         return result
+
+
+def _begin_commit(simulation: Simulation) -> None:
+    simulation._session.begin_commit()
 
 
 def _firing(population: str, neurons: Ints, steps: Ints) -> Callable[[Simulation], None]:

@@ -12,7 +12,7 @@ import numpy as np
 
 from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
-from ranvier.nest import _signals
+from ranvier.nest import _dopamine, _signals
 from ranvier.nest._arrays import Floats, Ints, groups, ranges, spans
 from ranvier.nest._catalog import Role
 from ranvier.nest._errors import NESTErrors
@@ -87,17 +87,22 @@ class Recorders:
         self._rows = table.size
         return bool(is_tap.any() or len(meters))
 
-    def tap_weights(self, node: int, projection: Projection, sources: Ints, *, are_fed: bool) -> None:
-        """Have a weight recorder follow a projection from these nodes."""
+    def tap_weights(self, node: int, projection: Projection, sources: Ints, placement: Placement) -> Tree:
+        """Have a weight recorder follow a projection from these nodes. Return the keys that this takes."""
         senders, targets = (self[node].device[it].astype(np.int64) for it in ("senders", "targets"))
-        ends = (
-            np.intersect1d(sources, senders) if len(senders) else sources,
-            targets if len(targets) else None,
-        )
-        latency = self._network.delay_extremes[0]
+        are_fed = bool(placement.have_model(sources, "spike_source").all())
+        sources = np.intersect1d(sources, senders) if len(senders) else sources
+        sources, chosen = sources[placement.numbers(sources) >= 0], targets if len(targets) else None
+        numbers = {"sources": sources} | ({} if chosen is None else {"targets": chosen})
+        numbers = {key: np.setdiff1d(placement.numbers(ids), -1) for key, ids in numbers.items()}
+        if not all(map(len, numbers.values())):
+            return {}
+        latency, kind = self._network.delay_extremes[0], projection.kind
         self.weight_taps.append(
-            WeightTap(self[node], projection.number, projection.kind.receptor, *ends, latency, are_fed)
+            WeightTap(self[node], projection.number, kind.receptor, sources, chosen, latency, are_fed)
         )
+        ends = {key: placement.end(it) for key, it in numbers.items()}
+        return {"record": {"at_spikes": ends | {"variable": _dopamine.passed_on(self._network, kind)}}}
 
     def records(self, placement: Placement) -> dict[str, Tree]:
         """Return the `record` of each population that has one."""
@@ -191,23 +196,41 @@ class Recorders:
         """Give a recorder all events that it would have in NEST by now."""
         if not (meter := self._meters.get(node)):
             return self.deal_out()
-        network, (interval, offset) = self._network, self._grid(node)
+        network, (interval, offset), names = self._network, self._grid(node), self[node].columns
         first = offset + max((meter.taken - offset) // interval + 1, 0) * interval
-        if len(steps := np.arange(first, network.delivered + 1, interval)) and self[node].columns:
-            columns = [self._samples(it, meter, steps, placement, results) for it in self[node].columns]
-            for name, column in zip(self[node].columns, columns, strict=True):
-                while (retaken := self._retaken[node, name]) and retaken[0][0] <= steps[-1]:
-                    step, places, values = retaken.pop(0)
-                    column[steps.searchsorted(step), places] = values
-            # With an offset, NEST leaves out the first step of a connection.
-            times, places = np.nonzero(steps[:, None] > meter.since + (offset > 0))
-            # NEST asks one node after the other for its samples of a slice.
-            if interval < network.delay_extremes[0]:
-                order = np.lexsort((places, (steps[times] - 1) // network.delay_extremes[0]))
-                times, places = times[order], places[order]
-            self[node].add(meter.targets[places], steps[times], *(it[times, places] for it in columns))
-        meter.taken = max(meter.taken, network.delivered)
+        if not (len(steps := np.arange(first, network.delivered + 1, interval)) and names):
+            meter.taken = max(meter.taken, network.delivered)
+            return None
+        # A store has the samples of many neurons side by side, so all meters that are alike share one read.
+        alike = [
+            other
+            for other, it in self._meters.items()
+            if it.taken == meter.taken
+            and self[other].columns == names
+            and self._grid(other) == (interval, offset)
+        ]
+        targets = [self._meters[it].targets for it in alike]
+        ends = np.cumsum([len(it) for it in targets])[:-1]
+        columns = [self._samples(it, np.concatenate(targets), steps, placement, results) for it in names]
+        for other, *own in zip(alike, *(np.split(it, ends, axis=1) for it in columns), strict=True):
+            self._add_samples(other, steps, interval, offset, own)
         return None
+
+    def _add_samples(self, node: int, steps: Ints, interval: int, offset: int, columns: list[Floats]) -> None:
+        """Give a meter the events of these steps, from each of its recordables by step and target."""
+        network, meter = self._network, self._meters[node]
+        for name, column in zip(self[node].columns, columns, strict=True):
+            while (retaken := self._retaken[node, name]) and retaken[0][0] <= steps[-1]:
+                step, places, values = retaken.pop(0)
+                column[steps.searchsorted(step), places] = values
+        # With an offset, NEST leaves out the first step of a connection.
+        times, places = np.nonzero(steps[:, None] > meter.since + (offset > 0))
+        # NEST asks one node after the other for its samples of a slice.
+        if interval < network.delay_extremes[0]:
+            order = np.lexsort((places, (steps[times] - 1) // network.delay_extremes[0]))
+            times, places = times[order], places[order]
+        self[node].add(meter.targets[places], steps[times], *(it[times, places] for it in columns))
+        meter.taken = network.delivered
 
     def _grid(self, node: int) -> tuple[int, int]:
         device = self[node].device
@@ -219,10 +242,10 @@ class Recorders:
         return interval, offset
 
     def _samples(
-        self, name: str, meter: _Meter, steps: Ints, placement: Placement, results: Callable[[], Run]
+        self, name: str, sampled: Ints, steps: Ints, placement: Placement, results: Callable[[], Run]
     ) -> Floats:
-        """Return one recordable by step and target."""
-        nodes, (targets, places) = self._network.nodes, np.unique(meter.targets, return_inverse=True)
+        """Return one recordable of the `sampled` nodes, by step and node."""
+        nodes, (targets, places) = self._network.nodes, np.unique(sampled, return_inverse=True)
         values, is_neuron = np.zeros((len(steps), len(targets))), nodes.roles(targets) == Role.NEURON
         for column in np.flatnonzero(~is_neuron):
             block = nodes.block_of(targets[column])

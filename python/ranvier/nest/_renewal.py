@@ -1,4 +1,4 @@
-"""Generators whose processes remember their last spike. As in NEST, each makes one trial in a step."""
+"""Generators whose processes remember their last spike. As in NEST, each makes one attempt in a step."""
 
 from __future__ import annotations
 
@@ -33,9 +33,9 @@ class Renewal(ABC):
         """
 
     def _successes(self, chances: Floats, since: Ints) -> Iterator[tuple[Ints, Ints]]:
-        """Yield the processes whose trial succeeds once more, and when. Each active step has its chance.
+        """Yield the processes whose attempt succeeds once more, and when. Each active step has its chance.
 
-        `since` has the place among those steps of each one's next trial, and may be raised meanwhile.
+        `since` has the place among those steps of each one's next attempt, and may be raised meanwhile.
         """
         clock = np.append(0, np.cumsum(-portable.log1p(-np.minimum(chances, 1 - 1e-15))))
         waiting = np.arange(len(since))

@@ -13,7 +13,7 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _pairs
+from ranvier.nest import _coupling, _pairs
 from ranvier.nest._arrays import Floats
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._differences import Difference
@@ -67,6 +67,8 @@ def add_rules(
         if any(isinstance(it, np.ndarray) for it in synapse.values.values()):
             raise ModelError("arrays give values to single synapses")
         own = {name: native_value(synapse.values[name]) for name in ("weight", "delay")}
+        if synapse.model.base == _coupling.DELAYED and not isinstance(own["delay"], float):
+            raise ModelError("the delays of rate connections differ")
         if isinstance(ms := own["delay"], float) and (steps := network.delay_steps(ms)) != nearest_steps(
             ms, network.dt
         ):
@@ -232,7 +234,7 @@ def _cut_tails(values: Tree, kind: Kind, dt: float, count: float) -> None:
     does build have just the law that is left.
     """
     limits = {"delay": ("min", dt / 2)}
-    if learns(kind.base):
+    if np.isfinite(kind.bounds).any():
         limits["weight"] = ("max" if float(dict(kind.params).get("Wmax", 1)) < 0 else "min", 0.0)
     for name, (side, limit) in limits.items():
         normal = values[name].get("normal") if isinstance(values[name], dict) else None

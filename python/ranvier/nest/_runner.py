@@ -65,19 +65,10 @@ class Runner:
             if fed == network.step:
                 self._feed(fed := min(until, fed + _STEPS_FED_AT_ONCE))
                 self._make_due_changes()
-            stop = min(
-                [
-                    fed,
-                    *self._waiting,
-                    *self._alarms.values(),
-                    *(it.next_stop(network.step) for it in self._recorders.weight_taps),
-                ]
-            )
+            stop = min([fed, *self._waiting, *self._alarms.values()])
             self._advance(stop)
             network.step, self._fresh = stop, set()
             self.weights.look_back(stop)
-            for tap in self._recorders.weight_taps:
-                tap.read(stop, self.weights.between)
             self._make_due_changes()
 
     def _make_due_changes(self) -> None:
@@ -156,9 +147,7 @@ class Runner:
     def update_recorder(self, node: int) -> None:
         """Give it all events that it would have in NEST by now."""
         recorders = self._recorders
-        taps = (it for it in recorders.weight_taps if it.output is recorders[node])
-        if any((it.steps[:1] <= self._network.delivered).any() for it in taps):
-            self.weights.look_ahead()
+        self.weights.update_recorder([it for it in recorders.weight_taps if it.output is recorders[node]])
         recorders.catch_up(node, self.placement, self.ranks.results)
 
     def _extend(self) -> None:
@@ -170,8 +159,8 @@ class Runner:
         for projection in self.projections.all[len(self.projections.all) - len(added.projections) :]:
             if len(recorder := network.catalog[projection.kind.model].defaults["weight_recorder"]):
                 sources = self.projections.sources(projection)
-                are_fed = bool(self.placement.have_model(sources, "spike_source").all())
-                self._recorders.tap_weights(int(recorder[0]), projection, sources, are_fed=are_fed)
+                keys = self._recorders.tap_weights(int(recorder[0]), projection, sources, self.placement)
+                self.ranks.redefine_projection(projection.number, keys)
         if self._recorders.extend() or not is_late:
             self.ranks.record(self._recorders.records(self.placement))
         for channel in added.channels:

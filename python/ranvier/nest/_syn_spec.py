@@ -61,14 +61,20 @@ def syn_specs(network: Network, spec: Any) -> list[SynSpec]:
             )
         if not isinstance(value, Parameter | float | int):
             keys[name] = np.array(value, np.float64) if np.ndim(value) else float(value)
+    if not model.fixed["has_delay"]:
+        if "delay" in keys:
+            raise NESTErrors.BadProperty(f"a {model.name} has no delay; leave that out")
+        # NEST counts the time between two exchanges of such values among the delays.
+        keys["delay"] = network.wfr_interval
     defaults = {name: it for name, it in model.defaults.items() if name not in _DEVICES_OF_A_MODEL}
     return [SynSpec(model, defaults | keys)]
 
 
 def law_for_ranks(network: Network, synapse: SynSpec, name: str) -> str:
-    """Spell a parameter of short-term plasticity, which is the only kind that ranks draw for each synapse."""
+    """Spell a parameter that ranks draw for each synapse: of short-term plasticity or an installed model."""
     value = synapse.values[name]
-    if name in OF_EVERY_SYNAPSE or not synapse.model.base.startswith("tsodyks") or value.is_spatial():
+    is_drawable = synapse.model.is_installed or synapse.model.base.startswith("tsodyks")
+    if name in OF_EVERY_SYNAPSE or not is_drawable or value.is_spatial():
         raise ModelError(f"{name} differs between the synapses")
     law = to_json(native_value(value))
     network.seeds_of_laws[law] = network.rng_seed

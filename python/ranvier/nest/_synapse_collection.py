@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from ranvier._clock import Clock
-from ranvier.nest import _difference_checks, _order
+from ranvier.nest import _by_row, _coupling, _difference_checks, _order, _short_term
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import SYNAPSE_STATE, Role, learns
 from ranvier.nest._differences import Difference
@@ -19,7 +19,7 @@ from ranvier.nest._limits import check_params, check_synapses, check_weights
 from ranvier.nest._network import Network
 from ranvier.nest._node_collection import to_json
 from ranvier.nest._parameters import Parameter, Sites, evaluate
-from ranvier.nest._synapses import Kind, Rule, pair_keys
+from ranvier.nest._synapses import ByRow, Kind, Rule, pair_keys
 
 # Without a `rule`, `row` is that of the table. With one, it counts the earlier synapses of the same pair.
 # The `place` is that in the answer to `GetConnections`.
@@ -282,9 +282,17 @@ class SynapseCollection:
                     values[at] = self._weights(self._connections[at], owner)
                 elif not isinstance(owner, Rule):
                     values[at] = network.table.delay[owner]
-            return values if name == "weight" else Clock(network.dt).all_ms(values)
-        self._check_is_no_state(name)
+            if name == "weight":
+                return values
+            # NEST shows 1 ms for a connection that has no delay.
+            kinds = self._kinds()
+            has_none = np.array([it.base in _coupling.WITHOUT_DELAY for it in network.table.kinds], bool)
+            return np.where(has_none[kinds], 1.0, Clock(network.dt).all_ms(values))
         numbers, places = np.unique(self._kinds(), return_inverse=True)
+        is_short_term = all(_short_term.applies_to(network.table.kinds[it]) for it in numbers)
+        is_state = is_short_term and name in SYNAPSE_STATE and network.has_run
+        if not is_state:
+            self._check_is_no_state(name)
         values = []
         for kind in (network.table.kinds[it] for it in numbers):
             if name not in (own := _properties_of(kind)):
@@ -295,7 +303,31 @@ class SynapseCollection:
                     "give Connect an array of values",
                 )
             values.append(own[name])
-        return np.array(values)[places]
+        is_by_row = np.array([isinstance(it, ByRow) for it in values], bool)[places]
+        column = np.array([np.nan if isinstance(it, ByRow) else it for it in values])[places]
+        for at, rows in self._pieces() if is_by_row.any() else ():
+            if not isinstance(rows, Rule):
+                column[np.arange(len(self))[at][is_by_row[at]]] = network.table.values[name][
+                    rows[is_by_row[at]]
+                ]
+        if is_state:
+            for at, owner in self._pieces():
+                column[at] = self._state(self._connections[at], owner, name)
+        return column
+
+    def _state(self, connections: Any, owner: Rule | Ints, name: str) -> Any:
+        """Return a variable of short-term plasticity, as the last spike that NEST has delivered left it."""
+        with kernel.running() as runner:
+            if not isinstance(owner, Rule):
+                return runner.weights.state_of_rows(owner, name)
+            if owner.projection is None:
+                return dict(owner.kind.params)[name]
+            pairs, values = runner.weights.state(
+                owner.projection, self._found.sources, self._found.targets, name
+            )
+        return values[
+            pairs.searchsorted(pair_keys(connections["source"], connections["target"])) + connections["row"]
+        ]
 
     def _weights(self, connections: Any, owner: Rule | Ints) -> Any:
         network, found = self._network, self._found
@@ -308,10 +340,9 @@ class SynapseCollection:
             return owner.keys["weight"] if isinstance(owner.keys["weight"], float) else connections["weight"]
         if found.learnt.get(owner, [None])[0] != network.step:
             with kernel.running() as runner:
-                runner.weights.look_ahead()
                 found.learnt[owner] = (
                     network.step,
-                    *runner.weights.between(owner.projection, found.sources, found.targets),
+                    *runner.weights.present(owner.projection, found.sources, found.targets),
                 )
         _, pairs, weights = found.learnt[owner]
         return weights[
@@ -332,6 +363,8 @@ class SynapseCollection:
             self._check_settable(name)
         numbers = self._kinds()
         kinds = [network.table.kinds[it] for it in np.unique(numbers)]
+        for kind in (it for it in kinds if name == "delay" and it.base in _coupling.WITHOUT_DELAY):
+            raise NESTErrors.BadProperty(f"a {kind.model} has no delay")
         is_drawn = any(isinstance(dict(it.params).get(name), str) for it in kinds)
         if not (is_drawn or name in ("weight", "synapse_label")) and (self._column(name) == values).all():
             return None
@@ -339,7 +372,7 @@ class SynapseCollection:
             check_synapses(kind, name)
             own = values[numbers == number] if values.ndim else values[None]
             if name == "weight":
-                check_weights(kind, own, self[numbers == number]._limit() if kind.clips_later else 0)
+                check_weights(kind, own)
             for it in set(np.sort(own)[[0, -1]].tolist()) if name in dict(kind.params) else ():
                 check_params(kind.with_values({name: it}), network.dt)
         if name == "p_transmit":
@@ -417,15 +450,6 @@ class SynapseCollection:
             for number in np.unique(numbers).tolist():
                 _difference_checks.check_nearest_neighbours(number, pairs[at], name)
 
-    def _limit(self) -> float:
-        """Return the least `limit` of their projections, which are running."""
-        assert kernel.runner
-        table, projections = self._network.table, kernel.runner.projections.all
-        each = (
-            [it.projection or 0] if isinstance(it, Rule) else table.projection[it] for _, it in self._pieces()
-        )
-        return min(projections[number].limit for it in each for number in set(map(int, np.unique(it))))
-
     def _set(self, name: str, values: Floats) -> None:
         table = self._network.table
         # The spikes so far have taken their way to the recorders as it was.
@@ -463,10 +487,13 @@ class SynapseCollection:
         return bool(np.all(self._weights(self._connections, owner) == weights))
 
     def _check_is_no_state(self, name: str) -> None:
-        if name in SYNAPSE_STATE and self._network.has_run:
+        if name not in SYNAPSE_STATE or not self._network.has_run:
+            return
+        kinds = (self._network.table.kinds[it] for it in np.unique(self._kinds()))
+        if not all(self._network.catalog[it.model].is_installed for it in kinds):
             refuse(
                 f"reading or setting the {name} of synapses after Simulate",
-                "of their state it gives the weight",
+                "of their state it gives the weight, and lets you read that of short-term plasticity",
             )
 
     def _check_settable(self, name: str) -> None:
@@ -507,10 +534,8 @@ class SynapseCollection:
         elif name == "delay":
             table.delay[rows] = network.delay_steps(values)
         else:
-            values, network.are_kinds_changed = np.broadcast_to(values, rows.shape), True
-            for at in groups(table.kind[rows], values):
-                kind = table.kinds[table.kind[rows[at[0]]]].with_values({name: float(values[at[0]])})
-                table.kind[rows[at]] = table.number_of(kind)
+            network.are_kinds_changed = True
+            _by_row.set_values(network, rows, {name: np.broadcast_to(values, rows.shape)})
 
 
 def _tells_apart(name: str, column: Any) -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
+from enum import Enum
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ import numpy as np
 from ranvier import _native
 from ranvier._fronts.spelling import member
 from ranvier._tree import Tree, to_json
+from ranvier.nest import _installed
 from ranvier.nest._arrays import Flags, Floats, Ints, among, join, ranges
 from ranvier.nest._catalog import learns, native_names
 from ranvier.nest._geometry import Layer
@@ -23,6 +25,19 @@ MOST_LISTED = 200_000_000
 _LISTED_AT_ONCE = 4_000_000
 # For up to so many sources it is quicker to list the synapses of each than to pick them from all.
 _FEW_SOURCES = 16
+
+
+class ByRow(Enum):
+    """Stands for a parameter of which each connection has its own value, in the `values` of the table.
+
+    Only a negative `Wmax` is `NEGATIVE`, since its sign tells on which side of 0 the weights lie.
+    """
+
+    POSITIVE = np.inf
+    NEGATIVE = -np.inf
+
+    def __float__(self) -> float:
+        return self.value
 
 
 class Kind(NamedTuple):
@@ -38,7 +53,7 @@ class Kind(NamedTuple):
 
     model: str
     base: str
-    params: tuple[tuple[str, float | str], ...]
+    params: tuple[tuple[str, float | str | ByRow], ...]
     receptor: int = 0
     label: int = -1
 
@@ -48,15 +63,22 @@ class Kind(NamedTuple):
         return float(dict(self.params)["p_transmit"]) if self.base == "bernoulli_synapse" else 1.0
 
     @property
+    def by_row(self) -> list[str]:
+        """The names of its parameters that are `ByRow`."""
+        return [name for name, it in self.params if isinstance(it, ByRow)]
+
+    @property
     def bounds(self) -> Floats:
-        """The least and the greatest weight that it learns."""
+        """The least and the greatest weight that it learns. Only the ranks know an installed model's."""
+        if self.base in _installed.models:
+            return np.array([-np.inf, np.inf])
         params = {"Wmin": 0 if learns(self.base) else -np.inf, "Wmax": np.inf, **dict(self.params)}
         return np.sort(np.array([params["Wmin"], params["Wmax"]], np.float64))
 
     @property
     def clips_later(self) -> bool:
         """Whether it takes a weight beyond `Wmax`, until that is next potentiated."""
-        return self.base in ("stdp_synapse", "stdp_triplet_synapse", "vogels_sprekeler_synapse")
+        return self.base not in _installed.models and "Wmax" in dict(self.params)
 
     def with_values(self, values: dict[str, Any]) -> Kind:
         """Return it with other properties, which have their names in a `syn_spec`."""
@@ -65,10 +87,12 @@ class Kind(NamedTuple):
         return Kind(self.model, self.base, params, int(receptor), int(label))
 
     def native_keys(self) -> Tree:
-        """Spell its synapse model for a projection."""
+        """Spell its synapse model for a projection. The parameters `by_row` are left to the list."""
         names = native_names(self.base)
-        params = {names[name]: json.loads(it) if isinstance(it, str) else it for name, it in self.params}
-        return {"synapse_model": self.base, "params": params} if params else {}
+        common = {names[name]: it for name, it in self.params if not isinstance(it, ByRow)}
+        params = {name: json.loads(it) if isinstance(it, str) else it for name, it in common.items()}
+        is_named = self.params or self.base in _installed.models
+        return {"synapse_model": self.base, "params": params} if is_named else {}
 
 
 class Table:
@@ -83,6 +107,7 @@ class Table:
         projection: The number of the model's projection that lists it, or -1.
         is_shuffled: Whether NEST would have made the connections of its `Connect` in another order.
         is_shown: Whether the script has read anything that tells it from the others of its source.
+        values: By name, the parameters that are `ByRow` in its kind.
     """
 
     source: Ints
@@ -96,6 +121,7 @@ class Table:
 
     def __init__(self) -> None:
         self.size, self.kinds = 0, list[Kind]()
+        self.values: dict[str, Floats] = {}
         self._kind_numbers: dict[Kind, int] = {}
         types: dict[str, type] = {"source": np.int64, "target": np.int64, "weight": np.float64}
         types |= dict.fromkeys(["delay", "kind", "projection"], np.int32)
@@ -111,6 +137,12 @@ class Table:
             self._kind_numbers[kind] = len(self.kinds)
             self.kinds.append(kind)
         return self._kind_numbers[kind]
+
+    def put(self, name: str, rows: Ints, values: Any) -> None:
+        """Give some rows their own values of a parameter."""
+        if len(old := self.values.get(name, np.empty(0))) < self.size:
+            self.values[name] = np.concatenate([old, np.empty(max(self.size - len(old), len(old)))])
+        self.values[name][rows] = values
 
     def change_kinds(self, change: Callable[[Kind], Kind]) -> None:
         """Replace each kind."""
@@ -246,9 +278,14 @@ class Rule:
             key: [member(str(it.first), it.size, np.sort(it.places(indices))) for it, indices, _ in parts]
             for key, parts in (("source", self.sources), ("target", self.targets))
         }
+        weight = self.keys["weight"]
+        is_beyond = isinstance(weight, float) and abs(weight) > np.abs(self.kind.bounds).max()
+        if is_beyond or self.kind.base in _installed.models:
+            # The real rule may need other targets than these, or other bounds. It has the same synapses.
+            projection = ends | self.keys | {"synapse_model": "any"}
+            rules = {"synapse_models": {"any": {"equations": "w : 1"}}}
+            return {"dt": self.dt, "populations": populations, "projections": [projection], **rules}
         projection = ends | self.keys | self.kind.native_keys()
-        if self.kind.clips_later and isinstance(weight := self.keys["weight"], float) and weight:
-            projection["weight_limit"] = abs(weight)
         return {"dt": self.dt, "populations": populations, "projections": [projection]}
 
     def check_weights(self) -> None:

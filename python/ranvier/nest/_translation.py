@@ -10,6 +10,7 @@ import numpy as np
 from ranvier._tree import Tree
 from ranvier.nest import _signals
 from ranvier.nest._arrays import Flags, Ints, groups
+from ranvier.nest._by_row import merge_kinds
 from ranvier.nest._catalog import Role
 from ranvier.nest._feeds import Feeds, has_spike_weights, with_factors
 from ranvier.nest._network import Network
@@ -62,6 +63,8 @@ class Translation:
         for rule in rules:
             if network.has_run or any(_need_relays(it.block)[it.indices].any() for it in rule.sources):
                 rule.move_to(table)
+        if not network.has_run:
+            merge_kinds(network)
         for block in blocks:
             block.is_open = False
             _signals.update_schedules(network, block, np.arange(block.size))

@@ -7,22 +7,24 @@ was fired.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
 import numpy as np
 
-from ranvier.nest import _dopamine
+from ranvier._tree import Tree
+from ranvier.nest import _dopamine, _short_term
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import learns
 from ranvier.nest._errors import refuse
 from ranvier.nest._network import Network
 from ranvier.nest._projections import Projection
 from ranvier.nest._ranks import Ranks
-from ranvier.nest._synapses import Kind, ends_of, pair_keys
+from ranvier.nest._synapses import ends_of, pair_keys
 from ranvier.nest._translation import Translation
-from ranvier.nest._weight_recorders import WeightTap
+from ranvier.nest._weight_recorders import WeightTap, give_events
+from ranvier.reading import Run
 
 # These take the weight of a spike when it first acts, which is in the step after it has arrived.
 _TAKE_WEIGHTS_LATE = "iaf_psc_exp", "iaf_psc_alpha"
@@ -51,18 +53,67 @@ class Weights:
         self._gains: dict[Projection, tuple[int, Floats]] = {}
         # By the number of a projection, the last `pairs_that_learnt_early` with their step.
         self._learnt_early: dict[int, tuple[int, Ints]] = {}
+        # The projections whose weights the script has set since time 0.
+        self._given_weights: set[Projection] = set()
         # The projections that the ranks have been given changes of. Whoever acts on that empties it.
         self.changed: set[Projection] = set()
 
     def between(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
         """Return a projection's ascending `pair_keys` between these nodes, and its last spikes' weights."""
-        has_intervals = _dopamine.interval_steps(self._network, self._projections.all[number].kind)
-        return self._between(number, sources, targets, _dopamine.CARRIED if has_intervals else "w")
+        variable = _dopamine.passed_on(self._network, self._projections.all[number].kind)
+        return self._between(number, sources, targets, variable)
 
     def present(self, number: int, sources: Ints | None, targets: Ints | None) -> tuple[Ints, Floats]:
         """The same with the weights that NEST would tell now."""
         self.look_ahead()
         return self._between(number, sources, targets, self._shown(self._projections.all[number]))
+
+    def state(
+        self, number: int, sources: Ints | None, targets: Ints | None, name: str
+    ) -> tuple[Ints, Floats]:
+        """The same with a variable of short-term plasticity."""
+        self._follow_equations(self._projections.all[number])
+        return self._between(number, sources, targets, name)
+
+    def state_of_rows(self, rows: Ints, name: str) -> Floats:
+        """Return such a variable of these rows of the table."""
+        self.follow_listings()
+        numbers, values = self._network.table.projection[rows], np.empty(len(rows))
+        for at in groups(numbers):
+            projection = self._projections.all[numbers[at[0]]]
+            if (
+                numbers[at[0]] < 0
+                or projection.relays is not None
+                or not _short_term.applies_to(projection.kind)
+            ):
+                refuse(
+                    f"reading the {name} of these synapses of devices",
+                    "read those between neurons",
+                )
+            self._follow_equations(projection)
+            self._projections.sort(projection)
+            order = np.argsort(projection.rows)
+            own = self._ranks.weights(self._projections.choice(projection.number, variable=name))[2]
+            values[at] = own[order[projection.rows.searchsorted(rows[at], sorter=order)]]
+        return values
+
+    def _follow_equations(self, projection: Projection) -> None:
+        """Make the state of its short-term plasticity readable. The ranks may have to start again."""
+        network = self._network
+        if network.nodes.are_devices(self._projections.sources(projection)).any():
+            refuse("reading the state of synapses from a generator", "put a parrot_neuron behind that")
+        if not projection.bounds:
+            # A rule becomes a list when single weights are set, and equations could not follow that change.
+            is_set = projection in self._given_weights or (projection.rule and len(projection.rows))
+            if is_set or any(isinstance(it, str) for _, it in projection.kind.params):
+                refuse(
+                    "reading the state of synapses with drawn parameters, or after setting their weights",
+                    "read it once before setting them, or give Connect an array of values",
+                )
+            self._ranks.redefine_projection(projection.number, self._projections.as_equations(projection))
+            self._ranks.dismiss_copies()
+            self._ranks.start()
+        self.look_ahead()
 
     def pairs_that_learnt_early(self, number: int) -> Ints:
         """Return the `pair_keys` of the nearest-neighbour synapses that are further than NEST's would be.
@@ -96,12 +147,29 @@ class Weights:
         if self._ranks.is_looking_ahead:
             return
         self.look_back(end)
-        while now < end:
-            self._ranks.look_ahead(now := min([end, *(it.next_stop(now) for it in self._taps)]))
-            for tap in self._taps:
-                tap.read(now, self.between)
+        if now < end:
+            self._ranks.look_ahead(end)
+
+    def update_recorder(self, taps: list[WeightTap]) -> None:
+        """Give the recorder of these taps all events that it would have in NEST by now."""
+        if any((it.steps[:1] <= self._network.delivered).any() for it in taps):
+            self.look_ahead()
+        give_events(taps, self._placement, self._stretches)
+
+    def _stretches(self, after: int, through: int) -> Iterator[tuple[Run, int, int]]:
+        if after < (now := self._network.step):
+            yield self._ranks.results(), after, min(through, now)
+        if through > now:
+            self.look_ahead()
+            yield self._ranks.results_ahead(), max(after, now), through
 
     def look_back(self, now: int) -> None:
+        """Tell the taps that the weights show the spikes until one `min_delay` before this step."""
+        self._read_within_bursts(now)
+        for tap in self._taps:
+            tap.note_shown(now)
+
+    def _read_within_bursts(self, now: int) -> None:
         """Give the taps the weights within those bursts of the ranks' own parrots that show by now."""
         taps = [it for it in self._taps if not it.is_foreseen and len(it.steps) > 1]
         placement, latency, counts = self._placement, self._network.delay_extremes[0], dict[int, int]()
@@ -150,7 +218,7 @@ class Weights:
                 continue
             rows = np.arange(rule.rows.start, rule.rows.stop)
             self._projections.adopt_rows(projection, rows, rule.first_weights)
-            if not learns(rule.kind.base):
+            if not (learns(rule.kind.base) or projection.bounds):
                 if rule.is_random:
                     self._ranks.keep_seed()
                 self._ranks.change_projection(projection.number, self._projections.as_list(projection))
@@ -159,7 +227,15 @@ class Weights:
         """Return the heaviest new weight of each projection whose bound in the ranks is too low for it."""
         table, found = self._network.table, dict[Projection, float]()
         for projection in self._projections.all if self._network.changed_weights else ():
-            if (is_unbounded := projection.kind.base == "stdp_pl_synapse_hom") or projection.kind.clips_later:
+            if projection.bounds:
+                own = table.weight[projection.rows] * (
+                    1 if projection.factors is None else projection.factors
+                )
+                if (own != own.clip(*projection.bounds)).any():
+                    found[projection] = float(np.abs(own).max())
+            elif (
+                is_unbounded := projection.kind.base == "stdp_pl_synapse_hom"
+            ) or projection.kind.clips_later:
                 rows = np.concatenate(self._network.changed_weights)
                 own = table.weight[rows[table.projection[rows] == projection.number]]
                 weight = float(np.abs(own).max(initial=0))
@@ -173,8 +249,12 @@ class Weights:
         """Make room for those. The ranks then have to start again."""
         for projection, weight in self.excesses().items():
             projection.heaviest = weight
-            keys = projection.room_for(weight) or {"weight_limit": _ROOM_TO_GROW * weight}
-            self._ranks.limit_weights(projection.number, keys)
+            if projection.bounds:
+                self._ranks.redefine_projection(projection.number, self._projections.as_equations(projection))
+                continue
+            self._ranks.limit_weights(
+                projection.number, projection.make_room(weight) or _ROOM_TO_GROW * weight
+            )
 
     def check_in_step(self, projections: Ints | int, source: Ints, target: Ints, delay: Ints) -> None:
         """Refuse a new `p_transmit` unless it is due at one step for all these synapses of a projection."""
@@ -190,8 +270,11 @@ class Weights:
         """Give the ranks the present parameters of all projections."""
         table = self._network.table
         for projection in self._projections.all:
-            if (kind := self._projections.present_kind(projection)).params == projection.kind.params:
+            kind = self._projections.present_kind(projection)
+            keys = self._projections.with_new_values(projection, kind)
+            if not keys and kind.params == projection.kind.params:
                 continue
+            keys["params"] = keys.get("params", {}) | kind.native_keys()["params"]
             if rule := projection.rule:
                 source, target = (
                     it[0].block.first + it[0].indices[:1] for it in (rule.sources, rule.targets)
@@ -201,7 +284,7 @@ class Weights:
                 due = self._due(
                     projection, *(it[projection.rows] for it in (table.source, table.target, table.delay))
                 )
-            self._later(int(due.min()), partial(self._send_kind, projection, kind))
+            self._later(int(due.min()), partial(self._send_keys, projection, keys))
             projection.kind = kind
 
     def change_rows(self, rows: Ints) -> None:
@@ -210,6 +293,7 @@ class Weights:
         rows = rows[table.projection[rows] >= 0]
         for own in (rows[it] for it in groups(table.projection[rows])):
             projection = self._projections.all[table.projection[own[0]]]
+            self._given_weights.add(projection)
             due = self._due(projection, table.source[own], table.target[own], table.delay[own])
             for at in groups(due):
                 self._unsent.setdefault(projection, []).append(own[at])
@@ -227,6 +311,8 @@ class Weights:
         sent = np.where(
             network.nodes.are_devices(source), network.step, max(network.delivered, projection.since)
         )
+        if projection.bounds:
+            return sent + network.delay_extremes[0]
         return sent + delay + self._placement.have_model(target, *_TAKE_WEIGHTS_LATE)
 
     def _send(self, projection: Projection, rows: Ints, weights: Floats, shown: str) -> None:
@@ -244,6 +330,6 @@ class Weights:
         del self._unsent[projection][0]
         self.changed.add(projection)
 
-    def _send_kind(self, projection: Projection, kind: Kind) -> None:
-        self._ranks.change_projection(projection.number, {"params": kind.native_keys()["params"]})
+    def _send_keys(self, projection: Projection, keys: Tree) -> None:
+        self._ranks.change_projection(projection.number, keys)
         self.changed.add(projection)

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import hashlib
 import json
-from typing import ClassVar
+from copy import deepcopy
+from typing import Any, ClassVar
 
 from pyNN.standardmodels import cells, receptors
 
@@ -107,6 +108,15 @@ class PointNeuron(Neuron, cells.PointNeuron):
 
     native_model = "PointNeuron"
     conductance_based = cells.PointNeuron.conductance_based
+
+    def __init__(self, neuron: Any, **post_synaptic_receptors: Any) -> None:
+        super().__init__(neuron, **post_synaptic_receptors)
+        # PyNN has put the parameters of a receptor in the place of any parameter of that name.
+        space = self.parameter_space._parameters
+        for receptor in post_synaptic_receptors.keys() & neuron.parameter_space.keys():
+            space[receptor] = deepcopy(neuron.parameter_space[receptor])
+            own = post_synaptic_receptors[receptor].parameter_space
+            space |= {f"{receptor}.{name}": value for name, value in own.items()}
 
     def get_schema(self) -> dict[str, type]:
         """Return the type of each parameter."""

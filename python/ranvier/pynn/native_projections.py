@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._fronts import beyond_wmax
 from ranvier._fronts.spelling import mixed
 from ranvier._lists import Lists
 from ranvier._tree import Tree, given
@@ -96,6 +97,13 @@ def _native(
     values: Mapping[str, Shared],
 ) -> NativeProjection:
     entry = given(**keys, receptor=way.receptor, **wiring.synapse_type.native_keys(values, way.factor))
+    if wiring.synapse_type.learns:
+        weights = (
+            wiring.typical(wiring.shared["weight"]) if wiring.rule else wiring.table.columns["weight"][rows]
+        )
+        # Twice the heaviest of some draws leaves room for the rarer ones of a rule.
+        if (heaviest := float(np.abs(weights * way.factor).max())) > abs(entry["params"]["Wmax"]):
+            entry = beyond_wmax.with_limit(entry, 2 * heaviest)
     return NativeProjection(entry, targets, way, rows, values.get("tau_minus"))
 
 

@@ -308,7 +308,10 @@ class Projection(common.Projection):
         if name == "delay":
             steps = nearest_steps(array, dt)
             if not np.all(steps >= 1):
-                raise errors.ConnectionError(f"A delay of {array.min()} ms rounds to no step of {dt} ms")
+                raise errors.ConnectionError(
+                    f"A delay of {array.min()} ms rounds to no step of {dt} ms, and PyNN's are at least one. "
+                    "For a delay of 0, use ranvier.Model or ranvier.brian2."
+                )
             return Clock(dt).all_ms(steps.astype(np.int64).ravel()).reshape(array.shape)
         return array
 

@@ -6,26 +6,45 @@ change reaches each synapse as many steps late as the ranks take its spikes.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property, partial
+from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier import _native
+from ranvier.population import bounds
 from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.wiring import MOST_LISTED, NativeProjection, Wiring
 from ranvier.simulation import Simulation
 
-# For each of their delays, all weights of a projection are sent to the ranks and stored, in 14 bytes each.
-_MOST_WEIGHTS_SENT = 200_000_000
+
+class _Synapses(NamedTuple):
+    """Rows of a table, each with the index of its target and its place among that target's synapses."""
+
+    rows: NDArray[np.int64]
+    targets: NDArray[np.uint32]
+    places: NDArray[np.uint32]
+
+
+class _Block(NamedTuple):
+    """The synapses of one of a model's projections between two populations, by their lag in steps."""
+
+    projection: int
+    source: str
+    target: str
+    factor: float
+    by_lag: dict[int, _Synapses]
 
 
 class Transit:
     """The changes of one projection in a segment. It is made just before the first.
 
     If all its synapses lag alike, the model takes a change late. Otherwise the model takes it at once, as
-    a list, and the run is given the weights that act until the last old spike has arrived.
+    a list. The run is then given the old weights back, and each new one when its last old spike has arrived.
 
     Args:
         wiring: The projection, which the script goes on to change.
@@ -75,7 +94,9 @@ class Transit:
         """Return what gives a run the weights that act from this step on, unless it has them."""
         if self.is_in_step or not (step in self._versions or step in self.dues(step)):
             return None
-        return partial(self._send, self._versions, step)
+        if step in self._versions:
+            return partial(self._send_all, self._versions, step)
+        return partial(self._send_due, self._versions, step)
 
     def _check(self, name: str) -> None:
         wiring, fix = self._wiring, "Set it back, or call reset() before you run on."
@@ -84,15 +105,13 @@ class Transit:
         if any(isinstance(wiring.shared.get(it), Distribution) for it in wiring.synapse_type.drawable):
             refuse(f"a new {name} after run() for synapses with drawn dynamics", fix)
         count = wiring.rule.count if wiring.rule else wiring.count
-        if not self.is_in_step and (
-            name != "weight" or count > MOST_LISTED or count * len(self._lags) > _MOST_WEIGHTS_SENT
-        ):
+        if not self.is_in_step and (name != "weight" or count > MOST_LISTED):
             refuse(
                 f"a new {name} after run() for {count:,.0f} synapses with different delays or target types",
                 f"Spikes on their way would take it, unless each delay had its own projection. {fix}",
             )
 
-    def _send(self, versions: Mapping[int, Wiring], step: int, simulation: Simulation) -> None:
+    def _send_all(self, versions: Mapping[int, Wiring], step: int, simulation: Simulation) -> None:
         for number, native in self._running.items():
             first, *later = ((since, it, it.rows_in_order(native)) for since, it in versions.items())
             weights = first[1].table.columns["weight"][first[2]]
@@ -100,6 +119,21 @@ class Transit:
                 has_arrived = since + _lags_by_row(version)[rows] <= step
                 weights = np.where(has_arrived, version.table.columns["weight"][rows], weights)
             simulation.set_weights(weights * native.way.factor, projection=number)
+
+    def _send_due(self, versions: Mapping[int, Wiring], step: int, simulation: Simulation) -> None:
+        """Send only the weights that begin to act at this step."""
+        for block in self._blocks:
+            source, target = (simulation.model.populations[it] for it in (block.source, block.target))
+            choice = [block.projection], bounds([source]), bounds([target]), "w"
+            for since, version in versions.items():
+                if since and (due := block.by_lag.get(step - since)):
+                    weights = version.table.columns["weight"][due.rows] * block.factor
+                    simulation._give_weights(_native.Edit.single_weights(choice, *due[1:], weights))
+
+    @cached_property
+    def _blocks(self) -> list[_Block]:
+        latest = self._versions[max(self._versions)]
+        return [block for it in self._running.items() for block in _blocks_of(latest, *it)]
 
     def _latest_by(self, step: int) -> int:
         return max((it for it in self._versions if it <= step), default=min(self._versions))
@@ -122,6 +156,21 @@ class Transit:
         # A rule that has drawn no synapses cannot become a list.
         is_empty = len(lags) > 1 and wiring.rule and wiring.rule.count < 100 and not wiring.count
         return min(lags, default=0) if len(lags) < 2 or is_empty else None
+
+
+def _blocks_of(wiring: Wiring, number: int, native: NativeProjection) -> Iterator[_Block]:
+    table, ordered, lags = wiring.table, wiring.rows_in_order(native), _lags_by_row(wiring)
+    ids = wiring.sources.ids[table.sources[ordered]], wiring.targets.ids[table.targets[ordered]]
+    for (source, _), (target, _) in product(wiring.sources.parts(), native.targets.parts()):
+        sources, targets = ids[0] - int(source.first_id), ids[1] - int(target.first_id)
+        is_own = (sources >= 0) & (sources < source.size) & (targets >= 0) & (targets < target.size)
+        rows, targets = ordered[is_own], targets[is_own].astype(np.uint32)
+        places = (np.arange(len(rows)) - targets.searchsorted(targets)).astype(np.uint32)
+        order = np.argsort(lags[rows], kind="stable")
+        distinct, firsts = np.unique(lags[rows][order], return_index=True)
+        groups = (_Synapses(rows[at], targets[at], places[at]) for at in np.split(order, firsts)[1:])
+        by_lag = dict(zip(distinct.tolist(), groups, strict=True))
+        yield _Block(number, source.name, target.name, native.way.factor, by_lag)
 
 
 def _lags_by_row(wiring: Wiring) -> NDArray[np.int64]:

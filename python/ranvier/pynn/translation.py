@@ -5,6 +5,7 @@ from __future__ import annotations
 import sys
 from collections import Counter, defaultdict
 
+from ranvier._fronts import beyond_wmax
 from ranvier._fronts.spelling import by_neuron
 from ranvier._lists import Lists
 from ranvier._text import warn
@@ -89,6 +90,7 @@ class Translation:
             populations=list(entries.values()),
             projections=projections,
             neuron_models=definitions or None,
+            synapse_models=beyond_wmax.synapse_models(projections, {}) or None,
             drawn_with_seed=drawn_with_seed,
         )
         if any(it.is_in_step and it.has_changed_at(step) for it in self.transits.values()):

@@ -161,10 +161,11 @@ class _Edges:
         default = round(math.ceil(_NEST_DEFAULT_DELAY_MS / dt - 1e-9) * dt, 9)
         of_file = self._of_file["delay"].number() if "delay" in self._of_file else default
         delays = self._own("delay", self._rows.numbers("delay", of_file))
-        at = int(delays.argmin())
-        if delays[at] / dt + 1e-9 < 0.5:
+        if (is_too_short := (delays != 0) & (delays / dt + 1e-9 < 0.5)).any():
+            at = int(is_too_short.argmax())
             steps = "is negative" if delays[at] < 0 else f"rounds to 0 steps of {dt:g} ms"
-            self._refuse("delay", at, f"the delay of {delays[at]:g} ms {steps}; give at least {dt:g} ms")
+            problem = f"the delay of {delays[at]:g} ms {steps}; give at least {dt:g} ms, or exactly 0"
+            self._refuse("delay", at, problem)
         return delays
 
     def _receptors(self, targets: NDArray[np.int64]) -> NDArray[Any]:

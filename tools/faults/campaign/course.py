@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import pairwise
 from signal import SIGKILL
 
 from . import link_faults, machine_faults, recovery_faults, stops, store_faults
@@ -156,10 +157,36 @@ def finish(run: Scenario) -> None:
         if launch in sleepers:
             launch.wake()
         if not launch.wait(120):
-            lab.complain("G1", f"{launch.host} does not finish")
+            lab.complain("G1", f"{launch.host} does not finish: {_pace(run, 120)}")
             launch.signal(SIGKILL)
     run.stages.append(Stage(run.committed(), run.arguments, lab.store))
+    add_the_rest_of_parents(run)
     wait_for(lambda: all(follower["code"] is not None for follower in clients.followers), 60)
     clients.close()
     for ask in clients.status, clients.verify, clients.weights:
         ask()
+
+
+def add_the_rest_of_parents(run: Scenario) -> None:
+    """A parent goes on after its fork, and readers see that. The undisturbed run repeats it last of all."""
+    for parent, log in run.earlier_logs.items():
+        run.lab.read_on(parent, log, log[0]["id"])
+        end = max(it["spikes"]["end"] for it in log if it["kind"] == "commit")
+        forked = [stage for stage in run.stages if stage.store == parent][-1]
+        if end > forked.end:
+            run.stages.append(Stage(end, forked.arguments, parent))
+
+
+def _pace(run: Scenario, seconds: float) -> str:
+    """What tells a run that stands still from one that a busy host has slowed down."""
+    since = now() - seconds
+    told = [it for launch in run.lab.live.values() for it in launch.events if it["event"] == "progress"]
+    advances: list[tuple[float, float]] = []
+    for time_s, ms in sorted((it["t"], it["simulated_ms"]) for it in told if it["t"] > since):
+        if not advances or ms > advances[-1][1]:
+            advances.append((time_s, ms))
+    if not advances:
+        return f"no machine has reported a step in {seconds} s"
+    longest_s = max(b - a for a, b in pairwise([since, *(time_s for time_s, _ in advances), now()]))
+    way = f"from {advances[0][1]} to {advances[-1][1]} of {run.until_ms} ms"
+    return f"in {seconds} s the run went {way}, and stood still for at most {longest_s:.1f} s"

@@ -15,13 +15,16 @@ from tools.faults.record import Entry
 
 from . import judge_readers
 from .judge import Judge
+from .lab import first_step
+from .oracle import read
+from .processes import now
 
 # The promise that is broken, how, and what has a judge look at it.
 Falsehood = tuple[str, str, Callable[[Judge], None]]
 
 
 def doctor_records(judge: Judge) -> None:
-    for kind in false_logs, false_launches, false_answers, false_rows:
+    for kind in false_logs, false_launches, false_answers, false_rows, false_rows_beyond_a_fork:
         for promise, how, look in kind(judge):
             judge.counts["doctored records"] += 1
             if promise not in _findings(judge, look):
@@ -123,3 +126,16 @@ def false_rows(judge: Judge) -> Iterator[Falsehood]:
             if rows != [first, second]:
                 false = _printing(judge, it, b"\n".join([head, *rows, rest]))
                 yield "B5", f"{how} in {name}", partial(look, it=false)
+
+
+def false_rows_beyond_a_fork(judge: Judge) -> Iterator[Falsehood]:
+    """A slow reader of a parent gets commits from after the fork. Its true answer is judged first."""
+    start = first_step(judge.lab.log)
+    for parent in judge.run.earlier_logs:
+        text = read("spikes", parent, "--to", judge.run.ms(judge.reach[parent]))
+        slow = {"kind": "range", "store": parent, "output": "spikes", "start": 0, "end": judge.reach[parent]}
+        slow |= {"code": 0, "before": start, "after": None, "asked": now(), "answered": now()}
+        judge_readers.answer(judge, _printing(judge, slow, text))
+        judge.counts["steps compared beyond a fork"] += judge.reach[parent] - start
+        false = _printing(judge, slow, text + text.splitlines(keepends=True)[-1])
+        yield "B5", "a repeated last row of a parent", partial(judge_readers.answer, it=false)

@@ -13,7 +13,7 @@ import numpy as np
 import ranvier
 from tools.faults.record import Entry
 
-from .lab import first_step, record_key
+from .lab import first_step, record_key, workers
 from .launch import Launch
 from .oracle import Oracle, read, run_calmly, same, table
 from .scenario import Scenario, Settings
@@ -29,16 +29,18 @@ def replay(
 ) -> tuple[dict[str, Path], dict[Commit, dict[str, bytes]]]:
     """Runs the stages in one process. Gives its stores, and the weights' digest at each stop and end."""
     stores: dict[str, Path] = {}
-    digests, start = {}, 0
+    digests = {}
+    starts: dict[str, int] = {}
     for stage in run.stages:
         own = stores.setdefault(stage.store, run.lab.folder / f"{name}{len(stores)}")
         arguments = [re.sub("^.*(?=@)", lambda it: str(stores[it[0]]), word) for word in stage.arguments]
+        start = starts.get(stage.store, 0)
         within = {step for store, step in stops if store == stage.store and start < step < stage.end}
         for step in sorted(within | {stage.end}):
             run_calmly(run.model, own, "--duration", run.ms(step), *arguments, *more)
             if run.clients.learns:
                 digests[stage.store, step] = {it: read(it, own) for it in run.network.digests}
-        start = stage.end
+        starts[stage.store] = stage.end
     return stores, digests
 
 
@@ -80,7 +82,10 @@ class Judge:
             if record["kind"] == "epoch":
                 number, members = record["number"], record["members"]
                 self.counts.update(epochs=1, handovers=int("handover" in record))
-                self.counts["recoveries"] += "recovery" in record["plan"]
+                if "recovery" in record["plan"]:
+                    before = next(it for it in reversed(log[:place]) if workers(it))
+                    heirs = set(workers(record)) - set(workers(before))
+                    self.counts.update({"recoveries": 1, "recoveries by idle heirs": int(len(heirs) > 1)})
                 if record["start"] != ends[-1]:
                     self.complain("B4", "an epoch does not start at the last commit", time_s)
                 count = len(members + record["plan"].get("standing_by", []))

@@ -129,18 +129,21 @@ class Lab:
         """Reads on in the log. Gives the committed step, or None if the store does not answer."""
         with self.lock:
             try:
-                header = self.log[:1] or [{"id": self.current_run()}]
-                while data := self.medium.get(self.store, record_key(header, len(self.log))):
-                    ((kind, body),) = json.loads(data)["body"]["record"].items()
-                    self.log.append({"kind": kind, "t": now(), "bytes": data, **body})
-                    if kind == "epoch":
-                        epoch = f"{body['number']} at {body['start']}{' by handover' * ('handover' in body)}"
-                        self.trace(f"log: epoch {epoch} of {workers(body)}: {body['plan']['reason']}")
-                    elif kind != "genesis":
-                        self.trace(f"log: {kind} {body.get('spikes', {}).get('end', body.get('step'))}")
+                self.read_on(self.store, self.log, self.log[0]["id"] if self.log else self.current_run())
             except (TimeoutError, ValueError):
                 return None
             return self.committed()
+
+    def read_on(self, store: str, log: list[Entry], run: str | None) -> None:
+        """Adds the records of a run that `log` lacks."""
+        while data := self.medium.get(store, record_key([{"id": run}], len(log))):
+            ((kind, body),) = json.loads(data)["body"]["record"].items()
+            log.append({"kind": kind, "t": now(), "bytes": data, **body})
+            if kind == "epoch":
+                epoch = f"{body['number']} at {body['start']}{' by handover' * ('handover' in body)}"
+                self.trace(f"log: epoch {epoch} of {workers(body)}: {body['plan']['reason']}")
+            elif kind != "genesis":
+                self.trace(f"log: {kind} {body.get('spikes', {}).get('end', body.get('step'))}")
 
     def records(self, *kinds: str) -> list[Entry]:
         return [record for record in self.log if record["kind"] in kinds]

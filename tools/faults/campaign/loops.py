@@ -9,6 +9,8 @@ import time
 from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
+from tools.faults.record import Entry
+
 from . import networks
 from .lab import Lab, part_keys
 from .loop_script import KEEP_EVERY_MS, MACHINES
@@ -16,7 +18,6 @@ from .oracle import Oracle, read
 from .processes import descendants, now, ranvier, send, shell, wait_for
 
 HOSTS = [f"h{number}" for number in range(MACHINES)]
-NETWORK = networks.with_signals(networks.with_own_synapses(networks.mixed(4, 250)))
 STEPS_PER_MS = 10
 FAULTS = "kill kill kill_twice kill_all rank pause long_pause partition stop stall script script"
 # It starts the command on each host, and again wherever it is killed or stopped.
@@ -29,14 +30,13 @@ wait"""
 
 
 class Script:
-    """One start of `loop_script.py`. `answers` has what it printed for each round."""
+    """One start of a script. `answers` has what it printed for each round."""
 
-    def __init__(self, lab: Lab, store: str, seed: int, launcher: list[str]) -> None:
-        words = [Path(__file__).with_name("loop_script.py"), lab.folder / "model.json", store, seed]
+    def __init__(self, lab: Lab, command: list[object], store: str, seed: int, launcher: list[str]) -> None:
         self._said = lab.folder / f"said{now()}"
         with self._said.open("w") as said:
             self.process = subprocess.Popen(
-                [sys.executable, "-B", *map(str, [*words, lab.folder / "end", *launcher])],
+                list(map(str, [*command, store, seed, lab.folder / "end", *launcher])),
                 stdout=subprocess.PIPE,
                 stderr=said,
             )
@@ -56,14 +56,14 @@ class Script:
         return f"the script ends with {self.process.poll()}: {self._said.read_text()[-6000:]}"
 
 
-def run_closed_loop(lab: Lab, seed: int, seconds: float) -> None:
-    (lab.folder / "model.json").write_text(json.dumps(NETWORK.tree))
-    for host in HOSTS:
-        lab.add_host(host)
-    loop, end = Loop(lab, seed), now() + seconds
-    while now() < end:
-        loop.strike()
-    loop.judge()
+def run_closed_loop(lab: Lab, seed: int, seconds: float, is_coupled: bool = False) -> None:
+    areas = networks.with_coupling(networks.mixed(4, 250)) if is_coupled else networks.mixed(4, 250)
+    network = networks.with_signals(networks.with_own_synapses(areas))
+    (model := lab.folder / "model.json").write_text(json.dumps(network.tree))
+    loop = Loop(lab, seed, [sys.executable, "-B", Path(__file__).with_name("loop_script.py"), model])
+    loop.live_through(seconds)
+    loop.judge_answers(last_rounds=2000)
+    loop.judge_store(network)
 
 
 def processes_on(host: str) -> list[int]:
@@ -73,10 +73,13 @@ def processes_on(host: str) -> list[int]:
 class Loop:
     """All that any start of the script was told must be what one undisturbed process gives."""
 
-    def __init__(self, lab: Lab, seed: int) -> None:
+    def __init__(self, lab: Lab, seed: int, command: list[object]) -> None:
         self.lab, self.seed, self.draw = lab, seed, random.Random(seed)
+        self.command, self.out = command, lab.store
+        for host in HOSTS:
+            lab.add_host(host)
         self.scripts: list[Script] = []
-        self.statements: list[dict[str, object]] = []
+        self.statements: list[Entry] = []
         self._set_end(10**9)
         self._start()
         self._insist_on_progress("at first")
@@ -86,7 +89,8 @@ class Loop:
         draft.rename(self.lab.folder / "end")
 
     def _start(self) -> None:
-        self.scripts.append(Script(self.lab, self.lab.store, self.seed, ["bash", "-c", LAUNCHER, "launcher"]))
+        launcher = ["bash", "-c", LAUNCHER, "launcher"]
+        self.scripts.append(Script(self.lab, self.command, self.out, self.seed, launcher))
 
     def _insist_on_progress(self, when: str) -> float:
         """Return the seconds until the script has made some more rounds."""
@@ -114,12 +118,20 @@ class Loop:
             send([script.process.pid, *(pid for host in HOSTS for pid in processes_on(host))], SIGKILL)
         self._start()
 
-    def strike(self) -> None:
-        lab, draw = self.lab, self.draw
-        time.sleep(draw.uniform(0, 3))
-        lab.refresh()
-        if (done := ranvier("status", lab.store, "--json")).returncode == 0:
+    def live_through(self, seconds: float) -> None:
+        end = now() + seconds
+        while now() < end:
+            time.sleep(self.draw.uniform(0, 3))
+            self.read_store()
+            self._strike()
+
+    def read_store(self) -> None:
+        self.lab.refresh()
+        if (done := ranvier("status", self.lab.store, "--json")).returncode == 0:
             self.statements.append(json.loads(done.stdout))
+
+    def _strike(self) -> None:
+        lab, draw = self.lab, self.draw
         name, host = draw.choice(FAULTS.split()), draw.choice([lab.leader() or HOSTS[0], *HOSTS])
         hosts = HOSTS if name == "kill_all" else [] if name in ("stall", "script") else [host]
         fault, pids = lab.begin(f"loop_{name}", hosts), [pid for it in hosts for pid in processes_on(it)]
@@ -158,13 +170,14 @@ class Loop:
         send(paused, SIGCONT)
         heal()
 
-    def judge(self) -> None:
+    def judge_answers(self, last_rounds: int) -> None:
+        """Let the script end after so many more rounds, and hold its answers to an undisturbed one's."""
         lab, last = self.lab, self.scripts[-1]
-        self._set_end(max(len(it.answers) for it in self.scripts) + 2000)
+        self._set_end(max(len(it.answers) for it in self.scripts) + last_rounds)
         if not wait_for(last.has_ended, 200) or last.process.returncode:
             lab.complain("L2", last.complaint())
         self._set_end(max(len(it.answers) for it in self.scripts))
-        calm = Script(lab, str(lab.folder / "calm"), self.seed, [])
+        calm = Script(lab, self.command, str(lab.folder / "calm"), self.seed, [])
         assert wait_for(calm.has_ended, 200)
         assert calm.process.returncode == 0, calm.complaint()
         for number, script in enumerate(self.scripts):
@@ -172,26 +185,25 @@ class Loop:
             wrong = [got for got, right in zip(script.answers, calm.answers, strict=False) if got != right]
             if wrong:
                 lab.complain("L1", f"start {number} of the script got other answers from {wrong[0]!r} on")
-        oracle, end = Oracle(lab.folder / "calm"), lab.refresh() or 0
-        for said in self.statements:
-            lab.counts["statements compared"] += 1
-            step = round(float(str(said["committed_ms"])) * STEPS_PER_MS)
-            if (said["spikes"], said["spike_digest"]) != oracle.totals(step):
-                lab.complain("B1", f"status gave other totals at step {step}")
-        self._judge_store(end)
 
-    def _judge_store(self, end: int) -> None:
+    def judge_store(self, network: networks.Network) -> None:
         """Its inputs are in the store, so any of its times can be computed again."""
         lab, calm = self.lab, self.lab.folder / "calm"
+        oracle, end = Oracle(calm), lab.refresh() or 0
+        for said in self.statements:
+            lab.counts["statements compared"] += 1
+            step = round(said["committed_ms"] * STEPS_PER_MS)
+            if (said["spikes"], said["spike_digest"]) != oracle.totals(step):
+                lab.complain("B1", f"status gave other totals at step {step}")
         keys = [key for commit in lab.records("commit") for key in part_keys("spikes", commit["spikes"])]
         lab.medium.delete(lab.store, self.draw.choice(keys))
         if (done := ranvier("verify", "--repair", lab.store)).returncode:
             lab.complain("D5", f"verify --repair exits with {done.returncode}: {done.stderr}")
         at_ms, found = self.draw.randint(1, end - 1) / STEPS_PER_MS, []
         # The undisturbed run has kept no state, so its replays begin at 0.
-        chosen = ["V_m", f"weights.x --projection {NETWORK.own_projection}"]
+        chosen = ["V_m", f"weights.x --projection {network.own_projection}"]
         replays = [f"replay {it} --population A1/I[::9] --from {at_ms} --interval 25" for it in chosen]
-        for output in "spikes", *NETWORK.outputs, *NETWORK.digests, *replays:
+        for output in "spikes", *network.outputs, *network.digests, *replays:
             lab.counts["outputs of loops compared"] += 1
             if read(output, lab.store) != read(output, calm):
                 lab.complain("L1", f"the store gives another `{output}`")
@@ -205,7 +217,7 @@ class Loop:
             )
             if done.returncode:
                 lab.complain("R6", f"no fork from {name}: {done.stderr[-300:]}")
-            found.append([read(output, fork) for output in ("spikes", *NETWORK.digests)])
+            found.append([read(output, fork) for output in ("spikes", *network.digests)])
         lab.counts["stores compared"] += 2
         if found[0] != found[1]:
             lab.complain("L1", f"a fork at {at_ms} ms is not the undisturbed run's")

@@ -1,12 +1,16 @@
 """Faults of machines and their ranks. Like all faults, each is healed when it returns."""
 
 import json
+import shutil
+import sys
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from .lab import record_key, workers
+from .launch import Launch
 from .media import Disk
-from .processes import now, ranvier, send, wait_for
+from .oracle import read
+from .processes import now, ranvier, send, shell, wait_for
 from .scenario import Scenario
 
 
@@ -201,6 +205,34 @@ def blackout(run: Scenario) -> None:
     run.relaunch()
     if not run.is_flaky and (commit := run.await_commit(60)):
         fault["commit_s"] = commit["t"] - fault["end"]
+
+
+def old_disk(run: Scenario) -> None:
+    """A machine comes back with an old copy of the store, and so runs alone with the live run's secret.
+
+    Neither run may take anything from the other, or hold it up.
+    """
+    lab, host = run.lab, run.worker()
+    copy = lab.folder / f"old{len(lab.faults)}"
+    shell(f"""{sys.executable} -c 'import ranvier; ranvier.open("{lab.store}").save("{copy}")'""")
+    run.await_commit(20)
+    fault = lab.begin("return_with_an_old_store", [host])
+    run.kill([host])
+    words = [str(copy) if word == lab.store else word for word in lab.live[host].arguments]
+    stray = Launch(host, words, {}, lambda text: lab.trace(f"  on the copy:{text}"))
+    run.must_go_on("G2", fault, 30)
+    if not wait_for(lambda: len({it.get("committed_ms") for it in stray.events} - {None}) > 2, 90):
+        lab.complain("G1", f"{host} commits nothing to the copy: {stray.lines[-2:]}")
+    stray.signal(SIGKILL)
+    stray.wait(20)
+    reached_ms = json.loads(ranvier("status", copy, "--json").stdout)["committed_ms"]
+    wait_for(lambda: lab.committed() >= run.step(reached_ms), 60)
+    span = ("--to", min(reached_ms, float(run.ms(lab.committed()))))
+    lab.counts["old copies compared"] += 1
+    for output in "spikes", *run.network.outputs:
+        if read(output, copy, *span) != read(output, lab.store, *span):
+            lab.complain("B16", f"the copy goes on with other {output}")
+    shutil.rmtree(copy)
 
 
 def clock(run: Scenario) -> None:

@@ -58,8 +58,16 @@ def make(name: str, folder: Path) -> Network:
             return with_bursts(mixed(4, 250))
         case ["undelayed"]:
             return with_zero_delays(mixed(4, 250))
+        case ["coupled"]:
+            return with_signals(with_coupling(mixed(4, 250)))
         case ["rewarded"]:
             return with_signals(with_own_synapses(with_synapse_equations(mixed(4, 250))))
+        case ["clocked"]:
+            return with_passes(mixed(4, 250))
+        case ["combined"]:
+            return with_signals(
+                with_passes(with_own_synapses(with_zero_delays(with_lists(mixed(4, 500), folder))))
+            )
         case ["own"]:
             return with_signals(with_own_synapses(mixed(4, 500)))
         case ["unrecorded"]:
@@ -74,6 +82,8 @@ def make(name: str, folder: Path) -> Network:
             return with_busy_spells(is_fed=kind == "listening")
         case ["distant"]:
             return with_signals(distant_areas())
+        case ["tight"]:
+            return with_signals(tight_areas())
         case ["heavy"]:
             return heavy()
         case ["family", seed]:
@@ -152,21 +162,28 @@ def with_lists(network: Network, folder: Path) -> Network:
     some = {"population": "A2/E", "neurons": {"step": 3}}
     # These make the weights of the third list a part of the state.
     assignments = [{"time": 333 * n, "sources": some, "factor": [0.5, 2][n % 2]} for n in range(1, 400)]
+    reward = {"population": "A2/I", "neurons": {"stop": 3}}
     kinds: list[Entry] = [
         {},
         {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}},
         {"assignments": assignments},
+        {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}},
+        {"synapse_model": "tsodyks2_synapse"},
+        {"synapse_model": "stdp_dopamine_synapse", "params": {"Wmax": 20}, "modulator": reward},
     ]
-    for area, kind in enumerate(kinds):
+    # In the last lists, each synapse has its own value of these parameters and variables.
+    columns = [[], [], [], ["lambda", "Kplus"], ["U", "x"], ["A_plus", "pre"]]
+    for area, (kind, names) in enumerate(zip(kinds, columns, strict=True)):
         rows = {
             "source": draw.integers(0, 400, count),
             "target": np.sort(draw.integers(0, 400, count)),
             "weight": draw.uniform(0, 8, count),
             "delay": draw.integers(1, 300, count) / 10,
         }
+        rows |= {it: draw.uniform(0, 0.3, count) for it in names}
         name = f"list{area}.parquet"
         pyarrow.parquet.write_table(pyarrow.table(rows), folder / name, row_group_size=1000)
-        ends = {"source": f"A{area}/E", "target": f"A{(area + 2) % 4}/E"}
+        ends = {"source": f"A{area % 4}/E", "target": f"A{(area + 2) % 4}/E"}
         network.tree["projections"].append({**ends, "rule": {"list": name}, **kind})
     return network
 
@@ -187,8 +204,28 @@ def with_zero_delays(network: Network) -> Network:
     return network
 
 
+def with_coupling(network: Network) -> Network:
+    """A ring of areas whose synapses read the voltages of their sources, and rate units that drive one."""
+    units = {"size": 50, "model": "tanh_rate_ipn", "record": {"rate": {"neurons": [0, 49], "interval": 9.7}}}
+    network.tree["populations"].append({"name": "R", **units})
+    late = {"uniform": {"min": 0, "max": 9}}
+    junction: Entry = {"synapse_model": "gap_junction", "weight": 0.2, "params": {"C_m": 250}}
+    kinds: list[tuple[str, str, Entry]] = [
+        ("A0/E", "A1/E", junction | {"symmetric": True, "delay": 0}),
+        ("A1/E", "A2/E", {"synapse_model": "graded_synapse", "weight": 1, "delay": late}),
+        ("A2/E", "A3/E", junction | {"delay": 4}),
+        ("R", "R", {"synapse_model": "rate_connection", "weight": -0.5, "delay": late}),
+        ("R", "A0/E", {"synapse_model": "rate_connection", "weight": 5, "delay": 1.5}),
+    ]
+    for source, target, kind in kinds:
+        ends = {"source": source, "target": target}
+        network.tree["projections"].append({**ends, "rule": {"fixed_indegree": 4}, **kind})
+    network.outputs.append("samples rate")
+    return network
+
+
 def with_bursts(network: Network) -> Network:
-    """Sources that fire several times in a step, into every kind of synapse that has a state."""
+    """Sources that fire several times in a step, before each kind of synapse with a state and behind one."""
     params = {"rate": 40, "order": 0.2}
     network.tree["populations"].append({"name": "G", "size": 40, "model": "gamma_source", "params": params})
     kinds: list[Entry] = [
@@ -199,6 +236,7 @@ def with_bursts(network: Network) -> Network:
     for area, kind in enumerate(kinds):
         wiring = {"rule": {"fixed_indegree": 4}, "weight": 5, "delay": {"uniform": {"min": 0.5, "max": 9}}}
         network.tree["projections"].append({"source": "G", "target": f"A{area}/E", **wiring, **kind})
+    network.tree["projections"].append({"source": "A3/E", "target": "G", **wiring, **kinds[0]})
     return network
 
 
@@ -228,7 +266,7 @@ def with_own_synapses(network: Network) -> Network:
                 dx/dt = (1 - x)/tau : 1 (event-driven)
                 dpre/dt = -pre/tau : 1 (event-driven)
             """,
-            "on_pre": "weight = w*U*x; x -= U*x; pre += 1; w -= A",
+            "on_pre": "weight = w*U*x; x -= U*x; pre += 1; w -= 2*A*rand()",
             "on_post": "w += A*pre*x",
             "initial": "x = 1",
             "weights": {"min": 0, "max": "40*pA"},
@@ -257,6 +295,39 @@ def with_own_synapses(network: Network) -> Network:
         | {"source": "A2/E", "params": {}, "assignments": [{"time": 5555, "variable": "x", "factor": 0.5}]}
     )
     network.outputs += [f"weights --traces --projection {it} --variable x" for it in (place, place + 1)]
+    return network
+
+
+def with_passes(network: Network) -> Network:
+    """Synapses that act on a clock: normalised ones, noisy ones that are pruned, and a summed current."""
+    network.tree["synapse_models"] = network.tree.get("synapse_models", {}) | {
+        "saturating": {
+            "equations": """
+                w : nS
+                dx/dt = -x*x/(20*ms) : 1 (clock-driven)
+                I_stim_post = -w*x*V_m_post : pA (summed)
+            """,
+            "on_pre": "x += (1 - x)/2",
+            "on_post": "x *= 0.9",
+        },
+        "pruning": {
+            "equations": "w : pA; x : 1; dpre/dt = -pre/(20*ms) : 1",
+            "on_pre": "weight = w*x; pre += 1; w *= 0.99",
+            "on_post": "w += pre*pA/10",
+            "periodic": {"every": 33.3, "statements": "x = rand() < w*N_incoming/sum(w)"},
+            "weights": {"min": 0, "max": 20},
+        },
+    }
+    spread = {"uniform": {"min": 1, "max": 5}}
+    kinds: list[Entry] = [
+        {"synapse_model": "saturating", "weight": 0.05, "delay": 0},
+        {"synapse_model": "saturating", "weight": 0.05, "delay": 2, "axonal_delay": 2},
+        {"synapse_model": "pruning", "delay": spread, "normalise": {"every": 70, "method": "divide"}},
+        {"synapse_model": "stdp_synapse", "delay": spread, "normalise": {"every": 20, "method": "subtract"}},
+    ]
+    for area, kind in enumerate(kinds):
+        ends = {"source": [f"A{area}/E", f"A{(area + 2) % 4}/E"], "target": f"A{(area + 1) % 4}/E"}
+        network.tree["projections"].append({**ends, "rule": {"fixed_indegree": 10}, "weight": 5, **kind})
     return network
 
 
@@ -289,6 +360,15 @@ def distant_areas() -> Network:
     ]
     tree = {"populations": [{"name": name, **cells} for name in names], "projections": projections}
     return Network(tree, ["samples V_m"], lambda n: [f"populations.*.params.I_e={n}"])
+
+
+def tight_areas() -> Network:
+    """Each area exchanges spikes in every step, so it keeps to one machine and further machines stand by."""
+    network = distant_areas()
+    for it in network.tree["projections"]:
+        if it["source"] == it["target"]:
+            it["delay"] = 0.1
+    return network
 
 
 def heavy() -> Network:

@@ -6,6 +6,7 @@ from signal import SIGKILL, SIGTERM
 
 from tools.faults.record import Entry
 
+from .lab import workers
 from .processes import crowded, send, wait_for
 from .scenario import Scenario
 
@@ -23,6 +24,20 @@ def lose_one(run: Scenario) -> None:
         lab.complain("G2", f"no commit after the loss of {host} alone", fault["t"])
     if is_calm:
         _insist_on_recovery(run, fault, epoch)
+
+
+def lose_late(run: Scenario) -> None:
+    """A worker is lost late in a long window, so that its replay is worth sharing. An heir may follow it."""
+    lab, worker = run.lab, run.lab.live[run.worker()]
+    late = lab.committed() + 0.7 * run.step(float(worker.option("--window")))
+    wait_for(lambda: run.step(worker.last("progress").get("simulated_ms", 0)) > late, 30)
+    before = lab.working()
+    fault, epoch = _lose(run, "lose_late", run.random.choice(before))
+    _insist_on_recovery(run, fault, epoch)
+    if (heirs := [it for it in workers(epoch) if it not in before]) and run.random.random() < 0.5:
+        time.sleep(run.random.uniform(0, 2))
+        _lose(run, "lose_an_heir", run.random.choice(heirs))
+    run.must_go_on("G2", fault, 90)
 
 
 def lose_around_a_move(run: Scenario) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from . import course, judge_readers, one_window
+from .brian_runs import run_brian_script
 from .dead_ends import run_into_dead_ends
 from .doctoring import doctor_records
 from .editing import edit_and_repeat
@@ -12,6 +13,7 @@ from .lab import Lab
 from .loops import run_closed_loop
 from .replacing import replace_runs
 from .restoring import retire_and_restore
+from .runaways import run_away
 from .scenario import FOR_EVER_MS, Scenario, Settings
 
 NODE = "kill kill kill_many rank power pause pause pause_all cut deaf partition one_way one_link"
@@ -28,6 +30,7 @@ ONE_RUN = {
     "sheet-losses": Settings(LOSSES, "sheet", machines=5, ranks=(1, 2), fork=True),
     "heavy-losses": Settings(f"{LOSSES} full stall", "heavy", machines=5),
     "idle-heirs": Settings(f"{LOSSES} stop", "heavy", machines=10, options="--set rate_limit=2000"),
+    "many-heirs": Settings("lose_late", "tight", 10, threads=(1,), options="--window 5000"),
     "moves": Settings("lose_around_a_move", "rewarded", ranks=(1, 2), options=f"{SLICES} --window 2500"),
     "hidden-moves": Settings(
         "lose_around_a_move lose_around_a_move kill stop blackout",
@@ -72,6 +75,33 @@ ONE_RUN = {
     "unmounted": Settings("unmount kill", machines=3),
     "bursts": Settings(f"{NODE} blackout", "bursts", ranks=(1, 2, 3), options=SLICES, changes=2, fork=True),
     "undelayed": Settings(NODE, "undelayed", ranks=(1, 2), options=SLICES, changes=2, fork=True),
+    "clocked": Settings(
+        f"{LOSSES} lose_around_a_move kill stop",
+        "clocked",
+        ranks=(1, 2),
+        options=SLICES,
+        changes=1,
+        fork=True,
+    ),
+    "coupled": Settings(
+        f"{NODE} lose_two lose_while_saving fault_while_recovering blackout repair flip",
+        "coupled",
+        ranks=(1, 2),
+        options=SLICES,
+        changes=2,
+        fork=True,
+        keep_every_steps=7001,
+    ),
+    "coupled-stops": Settings("stop stop_some stop_all", "coupled", 3, ranks=(1, 2), options=SLICES),
+    "combined": Settings(
+        f"{LOSSES} lose_around_a_move pause partition stop blackout",
+        "combined",
+        ranks=(1, 2),
+        options=SLICES,
+        changes=1,
+        fork=True,
+    ),
+    "old-disks": Settings("old_disk old_disk kill pause", "listed", machines=3, ranks=(1, 2)),
     "repairs": Settings("repair_state repair kill", "listed", machines=3, changes=2, fork=True),
     "spares": Settings(f"{NODE} flap long_pause", "family-1", machines=3, spares=2, least=3, options=SLICES),
     "memory": Settings("little_memory little_memory kill", machines=3),
@@ -172,6 +202,9 @@ SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
     "s3-restore": retire_and_restore,
     "loop": run_closed_loop,
     "s3-loop": run_closed_loop,
+    "coupled-loop": partial(run_closed_loop, is_coupled=True),
+    "brian": run_brian_script,
+    "runaway": run_away,
     "nan": run_into_dead_ends,
     "edits": edit_and_repeat,
     **{name: partial(one_run, settings) for name, settings in ONE_RUN.items()},

@@ -189,6 +189,11 @@ pub struct PlanArgs {
     /// What the store takes in a second from all machines together, such as 400MB [default: by its kind]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     pub store_rate: Option<u64>,
+    /// Count the memory that connection lists take once a script has set their weights
+    // It is off because most runs never do, and would seem not to fit: a list then takes 44 bytes more for each
+    // synapse. Turn it on for a script that calls `set_weights` or `scale_weights` (journal/quick-lists.md).
+    #[arg(long)]
+    pub sets_weights: bool,
     /// Really build this one rank, by itself, and report its build time and peak memory
     // Measures what the plan only estimates, to within -9% and +5% for the examples. It is off because it
     // takes the time and memory of a real rank. Turn it on before you ask for a large allocation

@@ -19,10 +19,27 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const AWAIT_LONGER_LAUNCH: Duration = Duration::from_millis(200);
 
 pub async fn spikes(args: ReadArgs) -> Result<Exit> {
-    let row = |text: &mut Vec<u8>, spike: Spike| csv_row(text, [spike.step, spike.neuron], &[]);
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), true)? };
-    print(&store, &query, store.read(log, &query), &["step", "neuron"], row).await
+    print(&store, &query, store.read(log, &query), &["step", "neuron"], spike_rows).await
+}
+
+/// As [`csv_row`] for each spike, but a step is put into digits only once.
+fn spike_rows(text: &mut Vec<u8>, spikes: &[Spike]) -> io::Result<()> {
+    let mut digits = itoa::Buffer::new();
+    for of_step in spikes.chunk_by(|a, b| a.step == b.step) {
+        // Copying a fixed number of bytes takes no call.
+        let (mut beginning, step) = ([b','; 16], digits.format(of_step[0].step));
+        beginning[..step.len()].copy_from_slice(step.as_bytes());
+        let padding = beginning.len() - step.len() - 1;
+        for spike in of_step {
+            text.extend_from_slice(&beginning);
+            text.truncate(text.len() - padding);
+            text.extend_from_slice(digits.format(spike.neuron).as_bytes());
+            text.push(b'\n');
+        }
+    }
+    Ok(())
 }
 
 pub async fn voltages(args: ReadArgs) -> Result<Exit> {
@@ -35,8 +52,9 @@ pub async fn samples(args: SamplesArgs) -> Result<Exit> {
 
 /// Without a `variable`, they are those of the membrane potential.
 async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
-    let row =
-        |text: &mut Vec<u8>, sample: Sample| csv_row(text, [sample.step, sample.neuron], &[sample.value]);
+    let rows = |text: &mut Vec<u8>, samples: &[Sample]| {
+        samples.iter().try_for_each(|sample| csv_row(text, [sample.step, sample.neuron], &[sample.value]))
+    };
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), false)? };
     let (variable, column) = match variable {
@@ -45,7 +63,7 @@ async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
     };
     let number = args.selection.recorded_variable(log.header(), &variable)?;
     let reader = store.read(log, &query).of_variable(&variable, number);
-    print(&store, &query, reader, &["step", "neuron", column], row).await
+    print(&store, &query, reader, &["step", "neuron", column], rows).await
 }
 
 /// The name under which the membrane potential of the neurons of a `query` was recorded.
@@ -95,7 +113,7 @@ async fn print<E: RecordedEvent>(
     query: &Query,
     mut reader: Reader<E>,
     columns: &[&str],
-    row: impl Fn(&mut Vec<u8>, E) -> io::Result<()> + Sync,
+    rows: impl Fn(&mut Vec<u8>, &[E]) -> io::Result<()> + Sync,
 ) -> Result<Exit> {
     let (run, mut scripts, mut last_reason) = (reader.log().run(), None, None);
     if query.follow {
@@ -107,7 +125,7 @@ async fn print<E: RecordedEvent>(
         while let Some(batch) = with_retries(query.follow, async || reader.next_pieces().await).await? {
             let texts = reader.workers().map(batch.events, |events| {
                 let mut text = Vec::with_capacity(2 * size_of_val(&events[..]));
-                events.iter().try_for_each(|&event| row(&mut text, event)).map(|()| text)
+                rows(&mut text, &events).map(|()| text)
             });
             texts.into_iter().try_for_each(|text| csv.rows(&text?))?;
             csv.flush()?;

@@ -70,17 +70,10 @@ async fn export_signal(args: &SelectionArgs, name: &str, format: FileFormat, fil
 }
 
 pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Exit> {
-    // Most of a report is about the whole run, so this is one reader that needs all of the log.
-    let store = Store::open(&args.store)?.expecting(args.run_id);
-    let history = store.existing_history().await?;
-    let log = args.as_recorded(&store, &history, Alike::Everything).await?;
-    args.tell_shortfall(&log);
-    let selection = Selection::of_history(store, log, &history, &args.whole_query(history.header(), false)?)
-        .await?
-        .ending_with(args.last_step);
+    let selection = selection(&args, false, Alike::Everything).await?;
     unless_interrupted(async {
         let output = AtomicFile::of(&file)?;
-        output.file().write_all(ranvier_report::page(&selection, &history).await?.as_bytes())?;
+        output.file().write_all(ranvier_report::page(&selection).await?.as_bytes())?;
         output.publish().await?;
         note(format_args!("wrote {}", file.display()));
         Ok(())

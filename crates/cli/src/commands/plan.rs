@@ -11,16 +11,22 @@ use ranvier_store::Store;
 use crate::args::PlanArgs;
 use crate::exit::Exit;
 use crate::output::{count, machines_in_use, peak_memory, print_json, print_table, size};
+use crate::progress::Stages;
 
 pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
+    let stages = Stages::beginning_with("reading the model");
     let source = args.model.load().await?;
-    let (network, _downloads) = source.network().await?;
+    let (mut network, _downloads) = source.network().await?;
+    if args.sets_weights {
+        network.suppose_lists_are_set();
+    }
     let seed = args.model.seed(&source);
     let keep = KeepRequest::from(args.keep).schedule(&network)?;
     let interconnect = match &args.delays_from {
         Some(store) => Some(Interconnect::of_run(&Store::open(store)?).await?),
         None => args.round_trip.map(Interconnect::with_round_trip),
     };
+    stages.begin("placing the neurons");
     let estimate = RunEstimate::new(
         Arc::new(network),
         &args.layout.into(),
@@ -30,11 +36,16 @@ pub async fn plan(args: PlanArgs, command: Vec<OsString>) -> Result<Exit> {
     )?
     .keeping(&keep)
     .saving_to(args.out.is_some_and(|out| out.starts_with("s3:/")), args.store_rate);
-    match (args.dry_run, args.json) {
-        (None, true) => print_json(&estimate.forecast()?)?,
-        (None, false) => print_table(forecast_table(estimate.forecast()?))?,
-        (Some(rank), true) => print_json(&estimate.dry_run(&command, seed, rank)?)?,
-        (Some(rank), false) => print_table(dry_run_table(estimate.dry_run(&command, seed, rank)?))?,
+    if let Some(rank) = args.dry_run {
+        stages.begin("building the rank");
+        let dry_run = estimate.dry_run(&command, seed, rank)?;
+        drop(stages);
+        if args.json { print_json(&dry_run)? } else { print_table(dry_run_table(dry_run))? }
+    } else {
+        stages.begin("forecasting the run");
+        let forecast = estimate.forecast()?;
+        drop(stages);
+        if args.json { print_json(&forecast)? } else { print_table(forecast_table(forecast))? }
     }
     Ok(Exit::Done)
 }
@@ -58,6 +69,11 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
             ", or {} if it saves only at its end, as is likely",
             size(forecast.likely_memory_per_rank_mib)
         );
+    }
+    let mut exchange = format!("{exchange}, {messages_per_step:.1} messages a step");
+    if forecast.value_bytes_per_step > 0.0 {
+        let values = size(forecast.value_bytes_per_step / f64::from(1 << 20));
+        exchange += &format!(", with about {values} of the variables of coupled neurons");
     }
     let rows = [
         ("network", format!("{neurons} neurons, {synapses} synapses, about {:.1} Hz", forecast.mean_rate_hz)),
@@ -87,7 +103,7 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
         ),
         ("recovery", format!("roughly {:.1} s for a lost machine", forecast.recovery_s)),
         ("groups", groups.to_string()),
-        ("exchange", format!("{exchange}, {messages_per_step:.1} messages a step")),
+        ("exchange", exchange),
         (
             "time",
             format!(
@@ -104,12 +120,20 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
     rows.into_iter().chain(kept).chain(machines).chain(forecast.lack.map(|lack| ("but", lack)))
 }
 
-fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 4] {
-    let DryRun { rank, neurons, synapses, stored_synapses, peers, build_s, peak_rss_mib } = dry_run;
+fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 5] {
+    let DryRun { rank, neurons, synapses, stored_synapses, peers, build_s, peak_rss_mib, running_mib } =
+        dry_run;
     [
         ("rank", format!("{rank}, with {} neurons and {peers} peers", count(neurons as u64))),
         ("synapses", format!("{}, of which {} stored", count(synapses), count(stored_synapses))),
         ("build", format!("{build_s:.2} s")),
         ("memory", format!("{} at the peak", peak_memory(peak_rss_mib))),
+        (
+            "left out",
+            format!(
+                "spikes and input on their way, what is recorded, and the state's copy for a save; with those, expect up to {}",
+                size(running_mib)
+            ),
+        ),
     ]
 }

@@ -12,7 +12,7 @@ use crate::output::{Csv, note};
 
 pub async fn replay(args: ReplayArgs) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?.expecting(args.selection.run_id);
-    let history = store.existing_history().await?;
+    let history = store.model_history(&store.existing_summary().await?).await?;
     let query = args.selection.query(history.header(), false)?;
     args.selection.tell_shortfall(&history);
     let variable = args.variable.strip_prefix("weights.").map(str::to_owned);

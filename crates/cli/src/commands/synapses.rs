@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use ranvier_model::{MAX_DELAY_STEPS, Synapse};
+use ranvier_model::Synapse;
 use ranvier_run::{Connectivity, Error};
 
 use crate::args::SynapsesArgs;
@@ -27,8 +27,7 @@ pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
         writeln!(io::stdout(), "{}", wiring.digest()?)?;
         return Ok(Exit::Done);
     }
-    let longest = network.memory_steps().min(MAX_DELAY_STEPS);
-    let delays_ms: Vec<_> = (0..=longest).map(|steps| network.time_ms(steps)).collect();
+    let delays_ms = network.delays_ms();
     let mut csv = Csv::new(&["source", "target", "weight", "delay"])?;
     wiring.try_for_each(|Synapse { source, target, weight, delay_steps }| -> Result<()> {
         Ok(csv.row([source, target], &[weight, delays_ms[delay_steps as usize]])?)

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ranvier_model::Step;
 use ranvier_run::{PartialReplay, ReplayRequest, ReplaySubject, Results, repair};
-use ranvier_store::{Damage, History, Kept, PartContent, RetiredRun, Store, StoreError, Verification};
+use ranvier_store::{Damage, Kept, LogSummary, PartContent, RetiredRun, Store, StoreError, Verification};
 use serde::Serialize;
 
 use super::query::tell_shortfall;
@@ -64,11 +64,11 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             None
         }
         outcome => {
-            let (mut findings, history) = outcome?;
-            tell_shortfall(&history, None);
+            let (mut findings, log) = outcome?;
+            tell_shortfall(&log, None);
             findings.warn_of_unchecked_changes("the model");
             if let Some(count) = args.sample.filter(|_| findings.fault(&args.store).is_none()) {
-                findings.replayed = Some(replay_sample(&store.of_run(history.run()), &history, count).await?);
+                findings.replayed = Some(replay_sample(&store.of_run(log.run()), &log, count).await?);
             }
             Some(findings)
         }
@@ -79,8 +79,8 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut damaged_retired_runs = Vec::new();
     for RetiredRun { id, kept, .. } in retired_runs().await? {
         let fault = match check_run(&store.of_run(id), args.repair, kept).await {
-            Ok((findings, history)) => {
-                if let Some(shortfall) = ranvier_epoch::shortfall(&history) {
+            Ok((findings, log)) => {
+                if let Some(shortfall) = ranvier_epoch::shortfall(&log) {
                     note(format_args!("warning: the retired run {id}: {shortfall}"));
                 }
                 findings.warn_of_unchecked_changes(&format!("the model of the retired run {id}"));
@@ -115,7 +115,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
 }
 
 /// Checks the run that `store` means, of which so much is `kept`, and repairs it first if `repairs` is set.
-async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings, History)> {
+async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings, LogSummary)> {
     let patient = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
     let mut repaired = Vec::new();
     if repairs {
@@ -125,7 +125,7 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         };
     }
     let mut verification = store.verify().await?;
-    let is_old = verification.history.header().numerics != ranvier_run::NUMERICS_VERSION;
+    let is_old = verification.log.header().numerics != ranvier_run::NUMERICS_VERSION;
     // The store does not claim to have all parts of an unchecked run, and lacks some if its `restore` was cut short.
     let is_lacking = |it: &mut Damage| {
         kept == Kept::Unchecked
@@ -140,7 +140,7 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         // Only `restore` computes the states of an earlier release's run.
         let lacking = Vec::from_iter(verification.damage.extract_if(.., |it| is_old && is_lacking(it)));
         // A repair may simulate for hours, and cannot go on from where another has ended.
-        let store = patient.of_run(verification.history.run()).tied_to(&verification.history).await?;
+        let store = patient.of_run(verification.log.run()).tied_to(&verification.log).await?;
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if verification.damage.is_empty() {
@@ -148,32 +148,29 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         } else {
             repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
         }
-        store.collect(&verification.history).await?;
-        patient.of_run(verification.history.run()).renew_copies().await?;
+        store.collect(&verification.log).await?;
+        patient.of_run(verification.log.run()).renew_copies().await?;
     }
-    let (run, lacking) = (verification.history.run(), verification.damage.extract_if(.., is_lacking).count());
+    let (run, lacking) = (verification.log.run(), verification.damage.extract_if(.., is_lacking).count());
     if lacking > 0 {
         note(format_args!("warning: the retired run {run} lacks {lacking} parts, which `restore` computes"));
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));
     }
-    let Verification { history, damage, .. } = verification;
-    let ms = |step| history.header().time_grid().ms(step);
+    let Verification { log, window_ends, windows_with_repeats, unchecked_changes, damage, .. } = verification;
+    let ms = |step| log.header().time_grid().ms(step);
     let findings = Findings {
-        results: Results::of(&history),
-        windows: history.commits().len(),
-        window_ends_ms: history.commits().iter().map(|commit| ms(commit.end())).collect(),
+        results: Results::of(&log),
+        windows: window_ends.len(),
+        window_ends_ms: window_ends.into_iter().map(ms).collect(),
         damaged: damage,
         repaired,
-        windows_with_repeats_ms: history
-            .windows_with_repeats()
-            .map(|it| [ms(it.start), ms(it.end())])
-            .collect(),
-        unchecked_changes_ms: history.unchecked_changes().into_iter().map(ms).collect(),
+        windows_with_repeats_ms: windows_with_repeats.iter().map(|it| [ms(it.start), ms(it.end)]).collect(),
+        unchecked_changes_ms: unchecked_changes.into_iter().map(ms).collect(),
         replayed: None,
     };
-    Ok((findings, history))
+    Ok((findings, log))
 }
 
 impl Findings {
@@ -228,7 +225,8 @@ async fn recompute(store: &Store, verification: &Verification) -> Result<()> {
     Ok(outcome?)
 }
 
-async fn replay_sample(store: &Store, history: &History, count: u32) -> Result<ReplayedSample> {
+async fn replay_sample(store: &Store, log: &LogSummary, count: u32) -> Result<ReplayedSample> {
+    let history = &store.model_history(log).await?;
     let all = PartialReplay::checkable_neurons(store, history).await?;
     ensure!(
         !all.is_empty(),

@@ -1,6 +1,7 @@
 //! Shows a run's progress on stderr: as a bar, as lines for a log, or as JSON for another program.
 
 mod printer;
+mod stages;
 mod sweep;
 mod tracker;
 
@@ -16,6 +17,7 @@ use ranvier_store::RunId;
 use serde::Serialize;
 
 use self::printer::{Output, Printer};
+pub use self::stages::Stages;
 pub use self::sweep::SweepProgress;
 use self::tracker::{ProgressReport, ProgressTracker};
 use crate::args::ProgressStyle;

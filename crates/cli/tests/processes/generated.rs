@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use proptest::prelude::*;
-use ranvier_model::arbitrary;
+use proptest::test_runner::TestCaseResult;
+use ranvier_model::{Model, arbitrary};
 
 use crate::lab::{Lab, eventually, results};
 use crate::sameness::layouts;
@@ -15,29 +16,39 @@ fn events(lab: &Lab, store: &str, from_ms: u32) -> [String; 2] {
     ["spikes", "voltages"].map(|what| lab.stdout(&format!("{what} {store} --from {from_ms}")))
 }
 
+fn kill_and_resume(model: &Model, layout: &str, trial: u32, wait_us: u64) -> TestCaseResult {
+    let lab = Lab::with_model(&model.to_json());
+    // With a commit after every step or few, the kill comes while the model's input is still changing.
+    let mut job = lab.start_run("store", &format!("--trial {trial} --ranks 3 --threads 1 --window 0.5"));
+    eventually("a commit", || lab.committed_ms("store") > 0.0);
+    thread::sleep(Duration::from_micros(wait_us));
+    job.signal_group(Signal::SIGKILL);
+    prop_assert_eq!(job.exit_code(), None);
+    eventually("the ranks to die", || job.processes().is_empty());
+
+    let end_ms = lab.committed_ms("store") + 40.0;
+    let resumed = lab.run("store", end_ms, &format!("--trial {trial} {layout}"));
+    let straight = lab.run("straight", end_ms, &format!("--trial {trial}"));
+    prop_assert_eq!(results(&resumed), results(&straight));
+    prop_assert!(events(&lab, "store", 0) == events(&lab, "straight", 0));
+    if model.check().unwrap().projections.iter().any(|projection| projection.stdp().is_some()) {
+        prop_assert_eq!(lab.stdout("weights store --digest"), lab.stdout("weights straight --digest"));
+    }
+    lab.stdout("verify store");
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 32, ..ProptestConfig::default() })]
 
     #[test]
     fn a_trial_outlives_kill_9(model in prop_oneof![arbitrary::model(), arbitrary::plastic_model()], layout in layouts(), trial in 0..3u32, wait_us in 0..20_000u64) {
-        let lab = Lab::with_model(&model.to_json());
-        // With a commit after every step or few, the kill comes while the model's input is still changing.
-        let mut job = lab.start_run("store", &format!("--trial {trial} --ranks 3 --threads 1 --window 0.5"));
-        eventually("a commit", || lab.committed_ms("store") > 0.0);
-        thread::sleep(Duration::from_micros(wait_us));
-        job.signal_group(Signal::SIGKILL);
-        prop_assert_eq!(job.exit_code(), None);
-        eventually("the ranks to die", || job.processes().is_empty());
+        kill_and_resume(&model, &layout, trial, wait_us)?;
+    }
 
-        let end_ms = lab.committed_ms("store") + 40.0;
-        let resumed = lab.run("store", end_ms, &format!("--trial {trial} {layout}"));
-        let straight = lab.run("straight", end_ms, &format!("--trial {trial}"));
-        prop_assert_eq!(results(&resumed), results(&straight));
-        prop_assert!(events(&lab, "store", 0) == events(&lab, "straight", 0));
-        if model.check().unwrap().projections.iter().any(|projection| projection.stdp().is_some()) {
-            prop_assert_eq!(lab.stdout("weights store --digest"), lab.stdout("weights straight --digest"));
-        }
-        lab.stdout("verify store");
+    #[test]
+    fn synapses_that_act_on_a_clock_outlive_kill_9(model in arbitrary::clocked_model(), layout in layouts(), trial in 0..3u32, wait_us in 0..20_000u64) {
+        kill_and_resume(&model, &layout, trial, wait_us)?;
     }
 
     #[test]

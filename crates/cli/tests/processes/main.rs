@@ -7,6 +7,7 @@ mod catalog;
 mod changes;
 mod clocks;
 mod colleagues;
+mod coupling;
 mod damaged_frames;
 mod equations;
 mod evidence;

@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::Read;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::Pid;
 use procfs::process::Process;
 use ranvier_model::ListColumns;
@@ -270,6 +272,15 @@ fn a_dry_run_leaves_out_the_reading_of_the_model() {
 }
 
 #[test]
+fn a_dry_run_says_what_its_peak_leaves_out() {
+    let lab = traced(200_000);
+    let dry_run = plan(&lab, "--threads 1 --dry-run 0");
+    assert_eq!(dry_run["running_mib"], plan(&lab, "--threads 1")["memory_per_rank_mib"]);
+    assert!(number(&dry_run, "running_mib") > number(&dry_run, "peak_rss_mib"));
+    assert!(lab.stdout("plan model --threads 1 --dry-run 0").contains("what is recorded"));
+}
+
+#[test]
 fn plan_keeps_as_many_machines_at_work_as_the_memory_takes() {
     let projection = json!({
         "source": "all", "target": "all", "rule": {"fixed_indegree": 10_000}, "weight": 0, "delay": 0.1,
@@ -302,6 +313,70 @@ fn the_memory_of_statistics_does_not_grow_with_the_windows() {
         mib
     });
     assert!(from_many < from_one + 15.0, "{from_many} MiB against {from_one}");
+}
+
+/// The peak of a command that ends by itself. It begins once it is traced, and is held at its exit to be measured.
+///
+/// Its threads share one pool of the allocator. The busier the host, the more threads read the store, and freed blocks in a pool
+/// for each would add tens of MiB by chance to what the command holds.
+fn last_peak_mib(lab: &Lab, line: &str) -> f64 {
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", r#"read _; exec "$@""#, "sh", env!("CARGO_BIN_EXE_ranvier")])
+        .args(line.split_whitespace())
+        .env("MALLOC_ARENA_MAX", "1");
+    let mut child =
+        shell.current_dir(lab.path("")).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let pid = Pid::from_raw(child.id().cast_signed());
+    ptrace::seize(pid, ptrace::Options::PTRACE_O_TRACEEXIT).unwrap();
+    drop(child.stdin.take());
+    while let WaitStatus::Stopped(_, signal) = waitpid(pid, None).unwrap() {
+        ptrace::cont(pid, signal).unwrap();
+    }
+    let mib = peak_mib(pid);
+    ptrace::detach(pid, None).unwrap();
+    assert!(child.wait().unwrap().success(), "{line}");
+    mib
+}
+
+/// The counts of 1,000 commits take 48 MB, of which a report or an export keeps at most 8 MiB. Reading 100 commits already takes
+/// as many threads and buffers as reading any number does.
+#[test]
+fn verify_a_report_and_an_export_do_not_hold_a_long_log() {
+    let source = |nth| json!({"name": format!("S{nth}"), "size": 2, "model": "poisson_source", "params": {"rate": 50}});
+    let lab = Lab::with_model(&json!({"populations": Value::from_iter((0..3000).map(source))}).to_string());
+    lab.run("few", 100.0, "--window 1");
+    lab.run("many", 100.0, "--window 0.1");
+    for (line, allowance_mib) in
+        [("verify STORE", 10.0), ("report STORE STORE.html", 31.0), ("export STORE STORE.h5", 31.0)]
+    {
+        let [few, many] = ["few", "many"].map(|store| last_peak_mib(&lab, &line.replace("STORE", store)));
+        assert!(many < few + allowance_mib, "{line}: {many} MiB against {few}");
+    }
+}
+
+/// The same log, of which the last window but one has lost its spikes.
+#[test]
+fn nor_do_a_repair_a_replay_and_a_fork() {
+    let source = |nth| json!({"name": format!("S{nth}"), "size": 2, "model": "poisson_source", "params": {"rate": 50}});
+    let cells = json!({"name": "cells", "size": 2, "model": "iaf_psc_exp"});
+    let populations = Value::from_iter((0..3000).map(source).chain([cells]));
+    let lab = Lab::with_model(&json!({"populations": populations}).to_string());
+    for (store, window_ms) in [("few", 1.0), ("many", 0.1)] {
+        lab.run(store, 100.0, &format!("--window {window_ms}"));
+        let parts = fs::read_dir(lab.path(&format!("{store}/spikes/epoch-1"))).unwrap();
+        let mut parts = Vec::from_iter(parts.map(|part| part.unwrap().path()));
+        parts.sort();
+        fs::remove_file(&parts[parts.len() - 2]).unwrap();
+    }
+    let fork = "run STORE --from STORE@95 --out STORE-fork --duration 96 --threads 1";
+    for line in
+        ["verify STORE --repair", "verify STORE --sample 2", "replay STORE V_m --population cells", fork]
+    {
+        let [few, many] = ["few", "many"].map(|store| last_peak_mib(&lab, &line.replace("STORE", store)));
+        println!("{line}: {many} MiB against {few}");
+        assert!(many < few + 20.0, "{line}: {many} MiB against {few}");
+    }
 }
 
 /// So many `sources` with plastic synapses onto so many `targets`.

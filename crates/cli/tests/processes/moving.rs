@@ -32,6 +32,7 @@ fn machines_that_join_get_their_neurons_from_those_that_run() {
         (crate::equations::lab(), "--exchange group", false),
         (crate::plasticity::lab(), "--window 20", true),
         (crate::short_term::lab(), "--window 20", false),
+        (crate::coupling::lab(), "--window 20 --exchange group", false),
     ] {
         let join = || lab.start_run("store", &format!("{JOINING} {options}"));
         let mut machines = vec![join(), join()];

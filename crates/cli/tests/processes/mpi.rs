@@ -123,6 +123,16 @@ fn every_way_to_exchange_gives_the_digest_of_tcp() {
 }
 
 #[test]
+fn the_values_of_coupled_neurons_travel_too() {
+    with_own_pids(|| {
+        let lab = crate::coupling::lab();
+        mpirun(&lab, "-n 3").run("store", 30.0, "--placement interleaved");
+        on_nodes(&lab, "a:2,b:2 -n 4").run("store", 70.0, "--placement interleaved --exchange group");
+        crate::coupling::finish_and_compare(&lab, "");
+    });
+}
+
+#[test]
 fn a_run_moves_between_transports_rank_counts_and_nodes() {
     with_own_pids(|| {
         let lab = Lab::new();

@@ -133,7 +133,8 @@ fn a_bare_parent_means_its_one_end() {
 
 #[test]
 fn a_fork_from_a_state_that_was_not_kept_has_the_bits_of_one_made_at_that_time() {
-    for model in [include_str!("plastic.toml"), include_str!("short-term.toml")] {
+    for model in [include_str!("plastic.toml"), include_str!("short-term.toml"), include_str!("coupled.toml")]
+    {
         let lab = Lab::with_model(model);
         let change = "--set populations.I.params.I_e=100";
         let fork = |store: String, parent: String| {

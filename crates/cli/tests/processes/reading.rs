@@ -182,7 +182,8 @@ fn dry_runs_build_what_a_run_builds() {
 fn only_the_time_of_a_plan_varies() {
     let lab = Lab::new();
     let [first, second] = [(); 2].map(|()| {
-        let mut plan = lab.json("plan model --machines 3 --ranks 2 --memory 3GiB");
+        // The windows of a longer run follow from its times.
+        let mut plan = lab.json("plan model --machines 3 --ranks 2 --memory 3GiB --duration 100");
         for time in ["wall_s_per_bio_s", "run_s", "recovery_s", "window_s"] {
             assert!(plan[time].take().as_f64().is_some_and(|time_s| time_s > 0.0));
         }

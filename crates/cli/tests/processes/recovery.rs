@@ -50,13 +50,18 @@ impl<'a> Cluster<'a> {
 
     /// Kills the leader or another machine, and gives the epoch in which the others go on.
     fn lose(&mut self, is_leader: bool) -> Epoch {
+        let after = self.kill(is_leader);
+        assert!(after.metadata.recovery.is_some(), "all went back after {}", after.metadata.reason);
+        after
+    }
+
+    /// The same for a run that need not keep its work.
+    fn kill(&mut self, is_leader: bool) -> Epoch {
         let before = self.last_epoch();
         let leads = |job: &Job| job.pid().as_raw().cast_unsigned() == before.metadata.leader.pid;
         drop(self.machines.remove(self.machines.iter().position(|job| leads(job) == is_leader).unwrap()));
         eventually("another epoch", || self.last_epoch().number > before.number);
-        let after = self.last_epoch();
-        assert!(after.metadata.recovery.is_some(), "all went back after {}", after.metadata.reason);
-        after
+        self.last_epoch()
     }
 
     /// Gives the epoch in which the new machine has its first neurons.
@@ -162,6 +167,30 @@ fn machines_join_and_are_lost_without_any_save_or_rollback() {
 }
 
 #[test]
+fn coupled_neurons_all_go_back_to_the_last_commit_after_a_loss() {
+    let (lab, mut random) = (crate::coupling::lab(), crate::seeded_random());
+    let mut cluster = Cluster::start(&lab, 3, "--ranks 2");
+    for is_leader in [false, true] {
+        assert!(cluster.join().handover.is_some());
+        thread::sleep(Duration::from_millis(random.u64(..20).pow(2)));
+        let after = cluster.kill(is_leader);
+        assert!(after.metadata.recovery.is_none() && after.carried.is_none());
+        lab.await_commit("store");
+    }
+    cluster.stop();
+    crate::coupling::finish_and_compare(&lab, "");
+}
+
+#[test]
+fn neurons_whose_variables_only_ride_on_spikes_keep_their_work() {
+    let lab = crate::coupling::lab_without_passes();
+    let mut cluster = Cluster::start(&lab, 3, "");
+    cluster.lose(false);
+    cluster.finish();
+    assert_same(&lab, "voltages STORE");
+}
+
+#[test]
 fn a_loss_while_a_large_state_is_on_its_way_changes_no_weight() {
     let mut random = crate::seeded_random();
     let lab = crate::memory::plastic(20_000, 5, 8000, 2500);
@@ -222,6 +251,16 @@ proptest! {
         let lab = Lab::with_model(&model.to_json());
         // Ranks get several of these windows ahead of the commits, and are lost while the model's input is still changing.
         let mut cluster = Cluster::start(&lab, 4, &format!("--ranks {ranks} --exchange {exchange} --window 1"));
+        leaders.into_iter().for_each(|is_leader| drop(cluster.lose(is_leader)));
+        cluster.finish();
+        assert_same_samples_and_weights(&lab);
+    }
+
+    #[test]
+    fn synapses_that_act_on_a_clock_outlive_a_join_and_losses(model in arbitrary::clocked_model(), leaders in any::<[bool; 2]>()) {
+        let lab = Lab::with_model(&model.to_json());
+        let mut cluster = Cluster::start(&lab, 3, "--ranks 1 --window 10");
+        cluster.join();
         leaders.into_iter().for_each(|is_leader| drop(cluster.lose(is_leader)));
         cluster.finish();
         assert_same_samples_and_weights(&lab);

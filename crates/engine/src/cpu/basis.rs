@@ -1,7 +1,9 @@
 //! All of a network that synapses with a state are built from. They are kept for another network only if this is equal.
 
 use ranvier_equations::Definition;
-use ranvier_model::{Dynamics, Network, Projection, PscShape, Rule};
+use ranvier_model::{Dynamics, Network, Projection, PscShape, Rule, Step};
+
+use crate::ordered::pairing_steps;
 
 /// It holds whole parts of the network but for what is known not to matter, so a new field counts by itself.
 #[derive(PartialEq)]
@@ -11,11 +13,14 @@ pub struct Basis<'a> {
     target: Target<'a>,
     /// The numbers under which their weights are recorded.
     records: Vec<usize>,
+    /// This also depends on the other projections onto their targets.
+    pairing_steps: Option<Step>,
 }
 
 /// What kind of neurons they end on. Any parameters that they read of those are in their projection.
 #[derive(PartialEq)]
 enum Target<'a> {
+    Source,
     Iaf(PscShape),
     Equations { definition: &'a Definition, recordables: Vec<(&'a str, &'a str)>, receptors: &'a [String] },
 }
@@ -41,7 +46,7 @@ impl<'a> Basis<'a> {
                 recordables: dynamics.recordables(),
                 receptors: &model.compiled.receptors,
             },
-            _ => unreachable!("a source takes no input"),
+            _ => Target::Source,
         };
         let records = match own.stdp() {
             Some(stdp) if !stdp.records.is_empty() => {
@@ -49,6 +54,6 @@ impl<'a> Basis<'a> {
             }
             _ => Vec::new(),
         };
-        Self { projections, target, records }
+        Self { projections, target, records, pairing_steps: pairing_steps(network, own) }
     }
 }

@@ -13,6 +13,7 @@ use ranvier_wiring::FixedPointScale;
 
 use super::output::BlockOutput;
 use super::progress::Progress;
+use crate::coupling::{ValueWriter, WriterProgress};
 use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, ListStates, PartialInput, Preparation, STEPS_AHEAD,
     SpikeHistory,
@@ -20,8 +21,9 @@ use crate::delivery::{
 use crate::fault::first_fault;
 use crate::lock::lock;
 use crate::neurons::{self, Arrivals, Neurons, SignalScratch};
-use crate::ordered::{OpenTasks, OrderedInput, OrderedScratch, RecentSpikes, SourceTraces};
+use crate::ordered::{OpenTasks, OrderedInput, OrderedScratch, RecentSpikes, SourceTraces, StepPass};
 use crate::short_term::SourceFactors;
+use crate::thread_pool::Threads;
 use crate::{FaultKind, StateError};
 
 /// Reading the clock within every step would cost a small block much of its time. So how its time divides between
@@ -46,6 +48,10 @@ pub struct Block {
     pub owner: AtomicUsize,
     /// Those of the whole engine.
     pub traces: Arc<SourceTraces>,
+    /// Where its neurons' values go, if any synapses read those in every step.
+    pub value_writer: Option<ValueWriter>,
+    /// For each population of this engine whose values its synapses read: how far those are known, and their lookahead.
+    pub value_lookaheads: Vec<(Arc<WriterProgress>, Step)>,
     scale: FixedPointScale,
     inputs: Inputs,
     /// The number of each source population's history, if it has ordered inputs.
@@ -68,6 +74,8 @@ pub struct BlockState {
     pub ordered: Vec<Box<dyn OrderedInput>>,
     pub lists: ListStates,
     pub factors: Option<SourceFactors>,
+    /// What ends its next step: a value for other neurons' synapses that is not finite.
+    pub invalid_value: Option<(Step, NeuronId, FaultKind)>,
     /// Those of its spikes, while it advances.
     payloads: Vec<Payload>,
     /// Since the engine last took it.
@@ -102,7 +110,7 @@ struct ComingStep {
 #[derive(Default)]
 pub struct ThreadScratch {
     delivery: delivery::DeliveryScratch,
-    neurons: neurons::NeuronScratch,
+    pub neurons: neurons::NeuronScratch,
     ordered: OrderedScratch,
     signals: SignalScratch,
     /// Whether a block's state has left all caches by the time that the thread comes back to it. If so, it is
@@ -145,6 +153,7 @@ impl BlockState {
             ordered,
             lists,
             factors,
+            invalid_value: None,
             payloads,
             work,
             owes_samples,
@@ -154,10 +163,10 @@ impl BlockState {
         }
     }
 
-    /// The state of those of its neurons that are `wanted`.
-    pub fn save(&mut self, wanted: &Range<NeuronId>) -> Option<NeuronStates> {
+    /// The state of those of its neurons that are `wanted`. Several `threads` may share the copying.
+    pub fn save(&mut self, wanted: &Range<NeuronId>, threads: Threads) -> Option<NeuronStates> {
         let mut states = self.neurons.save(wanted)?;
-        self.ordered.iter_mut().for_each(|input| states.columns.extend(input.save(&states.neurons)));
+        self.ordered.iter_mut().for_each(|input| states.columns.extend(input.save(&states.neurons, threads)));
         states.columns.extend(self.lists.save(&states.neurons));
         self.factors.iter().for_each(|factors| states.columns.extend(factors.save(&states.neurons)));
         Some(states)
@@ -210,6 +219,8 @@ impl Block {
             output,
             owner,
             traces: Arc::default(),
+            value_writer: None,
+            value_lookaheads: Vec::new(),
             scale,
             inputs,
             history_of,
@@ -283,7 +294,12 @@ impl Block {
     fn ready_through(&self, histories: &[SpikeHistory], until: Step) -> Option<Step> {
         let step = self.step();
         let is_free = step < until && !self.progress.is_advancing();
-        is_free.then(|| self.inputs.last_step(histories, until)).filter(|&last| step < last)
+        let last_step = || {
+            let by_values =
+                self.value_lookaheads.iter().map(|(known, lookahead)| known.complete() + lookahead);
+            by_values.fold(self.inputs.last_step(histories, until), Step::min)
+        };
+        is_free.then(last_step).filter(|&last| step < last)
     }
 
     /// Takes all steps through `until` that the known spikes allow. `false` if there are none, or if another
@@ -366,7 +382,10 @@ impl Block {
         is_divided: bool,
         scratch: &mut ThreadScratch,
     ) -> Work {
-        let BlockState { neurons, ordered, factors, payloads, owes_samples, .. } = state;
+        let BlockState { neurons, ordered, factors, invalid_value, payloads, owes_samples, .. } = state;
+        if invalid_value.is_some() {
+            invalid_value.take().into_iter().for_each(|fault| neurons.fail(fault));
+        }
         let (coming, ThreadScratch { delivery, neurons: own_scratch, ordered: ordered_scratch, signals, .. }) =
             (&self.coming[(step % STEPS_AHEAD) as usize], &mut *scratch);
         let mut input = lock(&coming.input);
@@ -378,14 +397,33 @@ impl Block {
         let sources = self.recent_spikes(histories, until);
         if step == 1 {
             let read = |recordable, first, values: &mut [f64]| neurons.read_all(recordable, first, 0, values);
-            ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, ordered_scratch));
+            ordered.iter_mut().for_each(|input| input.follow(0, &[], &read, &[], ordered_scratch));
         }
-        ordered.iter_mut().for_each(|input| input.add(step, &sources, &mut sums, ordered_scratch));
+        let mut has_step_passes = false;
+        for input in ordered.iter_mut() {
+            let pass = input.step_pass();
+            has_step_passes |= pass.is_some();
+            if pass != Some(StepPass::BeforeSpikes) {
+                input.add(step, &sources, &mut sums, ordered_scratch);
+            }
+        }
         if std::mem::take(owes_samples) {
             let arrivals = Arrivals { sums: &[&sums], quantum: self.scale.quantum() };
             take_samples(neurons, step - 1, arrivals, signals);
         }
 
+        neurons.begin_step(step, &mut sums, self.scale, own_scratch);
+        if has_step_passes {
+            let read =
+                |recordable, first, values: &mut [f64]| neurons.read_all(recordable, first, step - 1, values);
+            for input in ordered.iter_mut().filter(|it| it.step_pass().is_some()) {
+                input.take_step_pass(step, &read, ordered_scratch);
+                if input.step_pass() == Some(StepPass::BeforeSpikes) {
+                    input.add(step, &sources, &mut sums, ordered_scratch);
+                }
+            }
+            neurons.take_summed(|visit| ordered.iter().for_each(|input| input.summed(visit)));
+        }
         let (began, fired_before) = (is_divided.then(Instant::now), neurons.spikes.len());
         neurons.step(step, &mut sums, self.scale, own_scratch);
         let work = Work {
@@ -395,13 +433,20 @@ impl Block {
             update: began.map_or(Duration::ZERO, |it| it.elapsed()),
         };
         delivery.sums.give_back(sums);
+        if let Some(writer) = &self.value_writer {
+            *invalid_value = writer.write(step, neurons, own_scratch);
+            writer.publish(step);
+        }
         let read = |recordable, first, values: &mut [f64]| neurons.read_all(recordable, first, step, values);
-        ordered
-            .iter_mut()
-            .for_each(|input| input.follow(step, &neurons.spikes[fired_before..], &read, ordered_scratch));
-        factors
-            .iter_mut()
-            .for_each(|factors| factors.follow(step, &neurons.spikes[fired_before..], payloads));
+        for input in ordered {
+            let (fired, decays) = (&neurons.spikes[fired_before..], neurons.decays_in(step));
+            input.follow(step, fired, &read, decays, ordered_scratch);
+        }
+        if let Some(factors) = factors {
+            let read = |recordable, neuron| neurons.value_of(recordable, neuron, step);
+            let fault = factors.follow(step, &neurons.spikes[fired_before..], read, payloads);
+            fault.into_iter().for_each(|fault| neurons.fail(fault));
+        }
         if !neurons.samples_arrivals(step) {
             take_samples(neurons, step, Arrivals::NONE, signals);
         } else if step < until {

@@ -13,23 +13,25 @@ use super::basis::Basis;
 use super::block::{Block, BlockState};
 use super::scheduler::Shared;
 use super::sources::SourcePopulations;
-use super::thread_pool::ThreadPool;
 use crate::BuildError;
+use crate::coupling::ValueHistories;
 use crate::delivery::{BlockProjection, InputSpec, InputsContext, ListStates, SynapseBuilder, TileRun};
 use crate::layout::{BlockLayout, EngineLayout};
 use crate::lock::lock;
 use crate::neurons::Neurons;
 use crate::ordered::{self, OrderedInput, SourceTraces};
 use crate::short_term::SourceFactors;
+use crate::thread_pool::ThreadPool;
 
 pub struct Builder {
     pub level: Level,
     pub seeds: Seeds,
     pub synapses: SynapseBuilder,
     pub traces: Arc<SourceTraces>,
+    pub values: ValueHistories,
     pub pool: ThreadPool,
     /// By population.
-    scales: BTreeMap<usize, FixedPointScale>,
+    pub scales: BTreeMap<usize, FixedPointScale>,
     /// The projections whose ordered inputs were made for another network, and are not right for this one.
     outdated: BTreeSet<usize>,
 }
@@ -51,8 +53,17 @@ type SpareInputs = Mutex<BTreeMap<(NeuronId, Vec<usize>), Box<dyn OrderedInput>>
 
 impl Builder {
     pub fn new(level: Level, seeds: Seeds) -> Self {
-        let (traces, pool, scales, outdated) = Default::default();
-        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), traces, pool, scales, outdated }
+        let (traces, values, pool, scales, outdated) = Default::default();
+        Self {
+            level,
+            seeds,
+            synapses: SynapseBuilder::new(level, seeds),
+            traces,
+            values,
+            pool,
+            scales,
+            outdated,
+        }
     }
 
     /// Whether the blocks of an `old` network are of any use for a `new` one.
@@ -103,7 +114,7 @@ impl Builder {
         let take_apart = |block: Block| {
             let is_cut = keep >= Keep::State && !stays(&block);
             let is_saved = step > 0 && has_heir(&block) && (keep == Keep::SavedState || is_cut);
-            let state = is_saved.then(|| block.state().save(&block.ids)).flatten();
+            let state = is_saved.then(|| block.state().save(&block.ids, self.pool.threads(1))).flatten();
             (state, Some(block).filter(stays))
         };
         let going = shared.blocks.iter().filter(|block| keep == Keep::SavedState || !stays(block)).count();
@@ -171,6 +182,7 @@ impl Builder {
 
         if has_other_synapses {
             self.trace_sources(network, layout.config.threads, &mut shared.blocks, step, keep);
+            self.connect_values(network, &mut shared.blocks, step, keep);
         }
         self.renew(network, layout.config.threads, &mut shared.blocks, &mut is_stale, step)?;
         self.store(layout, &mut shared.blocks, &mut is_stale);
@@ -321,7 +333,10 @@ impl Builder {
             Ok(known)
         };
         let projections = inputs.iter().filter(|spec| spec.is_ordered).map(|spec| spec.projection);
-        ordered::grouped(network, projections).into_iter().map(input).collect()
+        let mut inputs =
+            ordered::grouped(network, projections).into_iter().map(input).collect::<Result<Vec<_>, _>>()?;
+        inputs.iter_mut().for_each(|input| input.seed(self.seeds));
+        Ok(inputs)
     }
 
     fn wire(

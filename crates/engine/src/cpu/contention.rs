@@ -4,11 +4,10 @@
 //! only as many threads as there are cores to be had.
 //!
 //! Time that a virtual machine's host takes from a core does not count, since fewer threads would lose as much of theirs.
-//! On such a host, idle threads only spin less.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 
@@ -18,21 +17,18 @@ const EVIDENCE: Duration = Duration::from_millis(40);
 const CROWDED: f64 = 0.7;
 /// If they ran for more than this, there may be room for more.
 const UNDISTURBED: f64 = 0.95;
-/// A host that takes this share of the threads' time is overbooked. It gives a core back sooner if that has slept while it was idle.
-const STOLEN: f64 = 0.05;
 /// The most judgements that it waits before it tries more threads again.
 const LONGEST_BACKOFF: u32 = 32;
 
 /// A thread's clocks at the beginning of a stretch in which it does not sleep.
 pub struct CoreClock {
-    began: Instant,
     queued: Duration,
     ran: Duration,
 }
 
 impl CoreClock {
     pub fn start() -> Self {
-        Self { began: Instant::now(), queued: time_queued(), ran: cpu_time() }
+        Self { queued: time_queued(), ran: cpu_time() }
     }
 }
 
@@ -51,9 +47,6 @@ fn cpu_time() -> Duration {
 pub struct ContentionMeter {
     awake_ns: AtomicU64,
     running_ns: AtomicU64,
-    /// Beside those, for how long a host has had their cores.
-    stolen_ns: AtomicU64,
-    is_overbooked: AtomicBool,
 }
 
 impl ContentionMeter {
@@ -63,31 +56,22 @@ impl ContentionMeter {
             (cpu_time().saturating_sub(before.ran), time_queued().saturating_sub(before.queued));
         self.running_ns.fetch_add(ran.as_nanos() as u64, Relaxed);
         self.awake_ns.fetch_add((ran + queued).as_nanos() as u64, Relaxed);
-        self.stolen_ns
-            .fetch_add(before.began.elapsed().saturating_sub(ran + queued).as_nanos() as u64, Relaxed);
-    }
-
-    /// Whether a virtual machine's host has lately taken much of the threads' time.
-    pub fn is_overbooked(&self) -> bool {
-        self.is_overbooked.load(Relaxed)
     }
 
     /// The share of their time awake in which so many `threads` have run, once that says enough. Then it begins anew.
     pub fn take_running_share(&self, threads: usize) -> Option<f64> {
         let is_enough = u128::from(self.awake_ns.load(Relaxed)) >= EVIDENCE.as_nanos() * threads as u128;
         is_enough.then(|| {
-            let [awake, running, stolen] =
-                [&self.awake_ns, &self.running_ns, &self.stolen_ns].map(|ns| ns.swap(0, Relaxed) as f64);
-            self.is_overbooked.store(stolen > STOLEN * awake, Relaxed);
+            let [awake, running] = [&self.awake_ns, &self.running_ns].map(|ns| ns.swap(0, Relaxed) as f64);
             running / awake
         })
     }
 }
 
-/// The number of threads that the machine has room for. It falls at once, and rises by trial.
+/// The number of threads that the machine has room for. It falls at once, and rises one try at a time.
 pub struct ThreadLimit {
     pub threads: usize,
-    /// The judgements to wait before the next trial, and how many of them have passed.
+    /// The judgements to wait before the next try, and how many of them have passed.
     backoff: u32,
     waited: u32,
     /// The share that made it give up threads, until the rest run undisturbed.
@@ -143,15 +127,6 @@ mod tests {
         let mut limit = ThreadLimit::NONE;
         (0..10).for_each(|_| limit.judge(limit.threads.min(32), 0.5));
         assert_eq!(limit.threads, 16);
-    }
-
-    #[test]
-    fn time_in_which_a_thread_neither_ran_nor_queued_is_put_down_to_the_host() {
-        let (meter, clock) = (ContentionMeter::default(), CoreClock::start());
-        meter.add(CoreClock { began: clock.began - Duration::from_secs(10), ..clock });
-        assert!(!meter.is_overbooked() && meter.take_running_share(0).is_some() && meter.is_overbooked());
-        meter.awake_ns.store(1000, Relaxed);
-        assert!(meter.take_running_share(0).is_some() && !meter.is_overbooked());
     }
 
     #[test]

@@ -1,13 +1,18 @@
 //! Editing and reading the blocks between two steps.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View, WeightAssignment, hull};
+use ranvier_model::{
+    Answer, Change, ChosenPair, Network, NeuronId, Query, Step, Synapse, SynapseChoice, View,
+    WeightAssignment, hull,
+};
 
 use super::block::{Block, BlockState};
 use super::builder::Keep;
 use super::{CpuEngine, holding};
 use crate::BuildError;
+use crate::delivery::{ListedSynapses, WeightsByTarget};
 use crate::neurons::{Arrivals, Neurons};
 
 /// Working out the parameters of so many neurons takes longer than waking a thread.
@@ -24,6 +29,13 @@ impl CpuEngine {
             network.forget_before(self.step);
             self.next_forgetting = self.step.saturating_add(FORGETTING_STEPS);
         }
+        self.has_unchecked_junctions |= match change {
+            Change::Weights(assignments) => {
+                assignments.iter().any(|it| network.projections[it.0].is_gap_junction())
+            }
+            Change::Values { parameters, .. } => parameters.iter().any(|it| it.0 == "C_m"),
+            _ => false,
+        };
         let (population, part) = match change {
             Change::Weights(assignments) => return self.assign_weights(assignments),
             // New programs are for all neurons.
@@ -56,6 +68,11 @@ impl CpuEngine {
         self.builder.pool.map(threads, blocks.chunks_mut(together).collect(), |blocks| {
             Neurons::edit(blocks, network, population, change, now)
         });
+        drop(states);
+        drop(shared);
+        if let Change::Values { .. } = change {
+            self.show_values(&(first + span.start..first + span.end));
+        }
         Ok(())
     }
 
@@ -77,7 +94,7 @@ impl CpuEngine {
 
     /// The threads meet at each assignment to weights. A list is built anew there, and a current is sampled before it.
     pub(super) fn find_next_assignment(&self) -> Step {
-        let inputs = self.layout.targets.values().flat_map(|target| &target.inputs);
+        let inputs = self.layout.targets.values().flat_map(|target| target.inputs.iter());
         let assignments = inputs.flat_map(|spec| &self.network.projections[spec.projection].assignments);
         assignments.map(|it| it.step).filter(|&step| step > self.step).min().unwrap_or(Step::MAX)
     }
@@ -140,48 +157,78 @@ impl CpuEngine {
         Answer::Values(answer)
     }
 
-    /// Has the blocks keep the synapses of any lists among the projections with these `indices`, so that they can be read.
-    fn open_lists(&mut self, indices: impl Iterator<Item = usize>) -> Result<(), BuildError> {
-        let mut has_to_read = false;
-        for index in indices {
-            let inputs = self.layout.targets.get(&self.network.projections[index].target);
-            let spec = inputs.and_then(|it| it.inputs.iter().find(|spec| spec.projection == index));
-            has_to_read |= spec.is_some_and(|spec| self.builder.synapses.open_list(spec));
+    /// Shows `read` the synapses that a `block` has of the static list with this `index`, segment by segment. See
+    /// [`with_list`](crate::delivery::SynapseBuilder::with_list).
+    fn read_list(
+        &self,
+        (block, index): (&Block, usize),
+        (targets, are_assigned): (&View, bool),
+        mut read: impl FnMut(&ListedSynapses, &WeightsByTarget),
+    ) -> Result<(), BuildError> {
+        let (population, state) = (self.network.projections[index].target, block.state());
+        let wanted = span_of(&self.network, population, targets);
+        for wired in block.projections.iter().filter(|it| it.projection() == index) {
+            let scale = self.builder.scales[&population];
+            self.builder.synapses.with_list(
+                &self.network,
+                scale,
+                (wired, &state.lists),
+                (&wanted, are_assigned),
+                &mut read,
+            )?;
         }
-        if has_to_read { self.rebuild(Keep::EventsInFlight) } else { Ok(()) }
+        Ok(())
     }
 
-    fn ranges(&mut self, assignments: &[(usize, WeightAssignment)]) -> Result<Answer, BuildError> {
-        self.open_lists(assignments.iter().map(|it| it.0))?;
+    fn ranges(&self, assignments: &[(usize, WeightAssignment)]) -> Result<Answer, BuildError> {
         let (shared, mut ranges) = (self.scheduler.read(), Vec::new());
         for (index, new) in assignments {
-            let targets = &self.network.populations[self.network.projections[*index].target].neurons;
-            let of_block = |block: &Block| {
-                let state = block.state();
-                block.projections.iter().find_map(|wired| wired.range_after(*index, &state.lists, new))
-            };
-            let range = holding(&shared.blocks, targets).iter().filter_map(of_block).reduce(hull);
+            let (targets, mut range) =
+                (&self.network.populations[self.network.projections[*index].target].neurons, None);
+            let all = View::slice(0..targets.len() as u32, 1);
+            for block in holding(&shared.blocks, targets) {
+                self.read_list((block, *index), (&all, true), |listed, weights| {
+                    let mut weights = weights.clone();
+                    // A wrong number of weights is reported when the assignment is made.
+                    _ = listed.write(new, &mut weights);
+                    range = weights.weights.into_iter().map(|it| (it, it)).chain(range).reduce(hull);
+                })?;
+            }
             ranges.extend(range.map(|range| (*index, range)));
         }
         Ok(Answer::Ranges(ranges))
     }
 
     /// The weights of a `choice`. If they `are_assigned`, they include the assignments of the present time.
-    fn weights(&mut self, choice: &SynapseChoice, are_assigned: bool) -> Result<Answer, BuildError> {
-        let chosen = self.network.chosen_synapses(choice)?;
-        self.open_lists(chosen.iter().map(|it| it.projection))?;
+    fn weights(&self, choice: &SynapseChoice, are_assigned: bool) -> Result<Answer, BuildError> {
         let (shared, mut answer) = (self.scheduler.read(), Vec::new());
-        for pair @ ChosenPair { projection: index, targets, .. } in &chosen {
+        for pair @ ChosenPair { projection: index, sources, targets, .. } in
+            &self.network.chosen_synapses(choice)?
+        {
             let projection = &self.network.projections[*index];
-            let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
-            for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
-                let mut state = block.state();
-                let BlockState { ordered, lists, .. } = &mut *state;
-                let plastic = ordered.iter_mut().flat_map(|input| input.list(pair, self.step, are_assigned));
-                let listed = block.projections.iter().flat_map(|wired| wired.list(pair, lists, are_assigned));
-                answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
+            let mut add = |found: Vec<Synapse>| {
+                answer.extend(found.into_iter().map(|it| (projection.number as u32, it)))
+            };
+            for block in holding(&shared.blocks, &span_of(&self.network, projection.target, targets)) {
+                if projection.is_static_list() {
+                    self.read_list((block, *index), (targets, are_assigned), |listed, weights| {
+                        add(listed.list(weights, sources, targets));
+                    })?;
+                } else {
+                    block
+                        .state()
+                        .ordered
+                        .iter_mut()
+                        .for_each(|it| add(it.list(pair, self.step, are_assigned)));
+                }
             }
         }
         Ok(Answer::Weights(answer))
     }
+}
+
+/// From the first to the last neuron of a `part` of a `population`, by their network-wide numbers.
+fn span_of(network: &Network, population: usize, part: &View) -> Range<NeuronId> {
+    let (first, span) = (network.populations[population].neurons.start, part.span());
+    first + span.start..first + span.end
 }

@@ -5,6 +5,8 @@ mod basis;
 mod block;
 mod builder;
 mod contention;
+mod coupling;
+mod junctions;
 mod live;
 mod output;
 mod parker;
@@ -14,7 +16,6 @@ mod scheduler;
 mod sources;
 #[cfg(test)]
 mod tests;
-mod thread_pool;
 
 use std::cell::LazyCell;
 use std::ops::Range;
@@ -24,7 +25,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use ranvier_model::{
-    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
+    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, SourceValues, Spike,
+    Step, VALUE_STEPS_AHEAD,
 };
 
 use self::adapt::Measurements;
@@ -72,6 +74,8 @@ pub struct CpuEngine {
     work: Work,
     samples: Vec<Vec<Sample>>,
     payloads: Vec<Payload>,
+    /// Whether its gap junctions or its neurons' capacitances may have changed since it last checked them.
+    has_unchecked_junctions: bool,
     /// Whether its caller has shown that it has the memory for a copy of all state, by asking for it in one call.
     has_room_for_copy: bool,
 }
@@ -108,6 +112,7 @@ impl CpuEngine {
             work,
             samples,
             payloads,
+            has_unchecked_junctions: true,
             has_room_for_copy: false,
         };
         engine.restart(network, seeds, owned, config, step, false)?;
@@ -132,6 +137,7 @@ impl CpuEngine {
         }
         self.builder.build(&self.network, &mut shared, &self.layout, &self.sources, self.step, keep)?;
         drop(shared);
+        self.show_values(&(0..NeuronId::MAX));
         self.next_assignment = self.find_next_assignment();
         self.measured.restart_timing();
         self.reshare();
@@ -195,15 +201,16 @@ impl CpuEngine {
     fn take_steps(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         let (now, shared) = (self.step, self.scheduler.read());
         let next_duty = self.next_assignment.min(self.builder.traces.next_sweep(now));
+        let longest = if self.builder.values.is_empty() { LONGEST_ADVANCE } else { VALUE_STEPS_AHEAD };
         self.meeting = until
             .max(self.allowed)
             .min(next_duty)
-            .min(self.set_out.0.saturating_add(self.measured.steps_to_count().min(LONGEST_ADVANCE)));
+            .min(self.set_out.0.saturating_add(self.measured.steps_to_count().min(longest)));
         self.step = until.min(self.meeting);
         self.sources.permit(&shared.histories, now, self.meeting);
         self.scheduler.advance(&shared, self.step, self.meeting, &mut self.own_worker);
         if self.step - now >= LONG_BATCH_STEPS {
-            self.scheduler.stand_in();
+            self.scheduler.lend_blocks();
         }
         collect(
             &self.network,
@@ -246,6 +253,7 @@ impl Engine for CpuEngine {
             assert_eq!(step, self.step, "a state is good for one step only");
             self.check_loaded()?;
         }
+        self.scheduler.sleeps_at_once.store(config.cores_stay_awake, Relaxed);
         let is_same =
             seeds == self.builder.seeds && (Arc::ptr_eq(&network, &self.network) || network == self.network);
         let keeps_blocks = is_same || self.builder.suits([&self.network, &network], seeds);
@@ -257,7 +265,7 @@ impl Engine for CpuEngine {
         self.gather_samples();
         self.samples = vec![Vec::new(); network.sample_names().count() + network.signal_kinds().len()];
         self.payloads.clear();
-        self.has_room_for_copy = false;
+        (self.has_room_for_copy, self.has_unchecked_junctions) = (false, true);
         [self.step, self.allowed, self.meeting, self.start, self.next_forgetting] = [step; 5];
         self.take_work();
 
@@ -318,6 +326,18 @@ impl Engine for CpuEngine {
         payloads
     }
 
+    fn value_sources(&self) -> Vec<Vec<NeuronId>> {
+        self.builder.values.remote_sources()
+    }
+
+    fn read_values(&self, variable: usize, step: Step, neurons: &[NeuronId], values: &mut Vec<f64>) {
+        self.builder.values.read(variable, step, neurons, values);
+    }
+
+    fn receive_values(&mut self, values: &SourceValues) {
+        self.builder.values.receive(values);
+    }
+
     fn received_through(&mut self, population: usize, step: Step) {
         self.sources.received_through(&self.scheduler.read().histories, population, step);
     }
@@ -337,6 +357,9 @@ impl Engine for CpuEngine {
         self.scheduler.is_called.store(true, Relaxed);
         while self.step < until {
             if self.step == self.meeting {
+                if std::mem::take(&mut self.has_unchecked_junctions) {
+                    self.check_junctions()?;
+                }
                 self.set_out = (self.step, Instant::now());
             }
             // A thread that is left alone has to find out by itself when the machine is free again.
@@ -355,6 +378,7 @@ impl Engine for CpuEngine {
             }
             self.adapt(steps, began.elapsed());
             if self.step == self.next_assignment {
+                self.has_unchecked_junctions = true;
                 self.rebuild(Keep::EventsInFlight).expect("a list with assignments has been read already");
             }
         }
@@ -391,6 +415,9 @@ impl Engine for CpuEngine {
     fn load(&mut self, states: &[NeuronStates]) -> Result<(), StateError> {
         assert_eq!(self.step, self.start, "state is loaded before the first step");
         self.take_state(states)?;
+        for piece in states.iter().filter(|it| !it.is_supplement()) {
+            self.show_values(&piece.neurons);
+        }
         let lags = |block: &Block| {
             let is_loaded = block.state().neurons.check_loaded().is_ok();
             is_loaded && self.builder.is_outdated(&self.network, block, self.step)

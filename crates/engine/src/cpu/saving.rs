@@ -26,8 +26,15 @@ impl CpuEngine {
             .iter()
             .flat_map(|wanted| holding(&shared.blocks, wanted).iter().map(move |block| (block, wanted)));
         let tasks = Vec::from_iter(tasks);
-        let mut saved =
-            self.builder.pool.map(threads, tasks.clone(), |(block, wanted)| block.state().save(wanted));
+        // A piece of a streamed state may be a single block. Threads share a block only if no other task needs its lock.
+        let each =
+            self.builder.pool.threads(if neurons.len() == 1 { threads / tasks.len().max(1) } else { 1 });
+        let (values, now) = (&self.builder.values, self.step);
+        let mut saved = self.builder.pool.map(threads, tasks.clone(), |(block, wanted)| {
+            let mut states = block.state().save(wanted, each)?;
+            states.columns.extend(values.save(block.population, &states.neurons, now));
+            Some(states)
+        });
         let count: usize = saved.iter().flatten().map(|states| states.neurons.len()).sum();
         self.has_room_for_copy |= count == shared.blocks.iter().map(|block| block.ids.len()).sum::<usize>();
         if !self.has_room_for_copy {
@@ -54,7 +61,7 @@ impl CpuEngine {
         most_bytes: usize,
     ) -> (Vec<NeuronStates>, Option<NeuronId>) {
         let shared = self.scheduler.read();
-        let end = end_within(&shared.blocks, first, most_bytes);
+        let end = end_within(&shared.blocks, first, most_bytes, |block, wanted| self.bytes_of(block, wanted));
         let neurons = first..end.unwrap_or(NeuronId::MAX);
         let all = by_population(&shared.blocks, slice::from_ref(&(0..NeuronId::MAX))).into_iter();
         let finished = all.map(|(_, it)| it).filter(|it| neurons.contains(&(it.end - 1)));
@@ -66,10 +73,17 @@ impl CpuEngine {
     pub(super) fn measure_state(&self, neurons: &[Range<NeuronId>]) -> usize {
         let shared = self.scheduler.read();
         let bytes = |(blocks, wanted): (&[Block], Range<NeuronId>)| {
-            blocks.iter().map(|block| block.state().state_bytes(&wanted)).sum::<usize>()
+            blocks.iter().map(|block| self.bytes_of(block, &wanted)).sum::<usize>()
                 + with_traced_synapses(blocks, &wanted, |synapses| self.builder.traces.saved_bytes(synapses))
         };
         by_population(&shared.blocks, neurons).into_iter().map(bytes).sum()
+    }
+
+    /// About how large the own state of the `wanted` neurons of a `block` is.
+    fn bytes_of(&self, block: &Block, wanted: &Range<NeuronId>) -> usize {
+        let neurons = block.ids.start.max(wanted.start)..block.ids.end.min(wanted.end);
+        block.state().state_bytes(wanted)
+            + neurons.len() * self.builder.values.saved_bytes_each(block.population)
     }
 
     pub(super) fn take_state(&mut self, states: &[NeuronStates]) -> Result<(), StateError> {
@@ -85,10 +99,15 @@ impl CpuEngine {
             }
         }
         // Synapses lie by source and are saved by target, so each piece costs a search in all rows of its block.
+        let (values, now) = (&self.builder.values, self.step);
         let load = |(block, mut pieces): (&Block, Vec<NeuronStates>)| {
             pieces.sort_by_key(|piece| piece.neurons.start);
             let mut runs = pieces.chunk_by(NeuronStates::is_followed_by);
-            runs.try_for_each(|run| block.state().load(&NeuronStates::join(run)))
+            runs.try_for_each(|run| {
+                let states = NeuronStates::join(run);
+                block.state().load(&states)?;
+                values.load(block.population, &states, now)
+            })
         };
         let threads = self.threads_for(states.iter().map(NeuronStates::bytes).sum());
         self.builder
@@ -106,17 +125,22 @@ impl CpuEngine {
 
 /// Where the neurons from the `first` on end whose state fits into `room`, unless all do. A part of a block costs a search
 /// in each of its rows, so a block is cut only if it alone is too large.
-fn end_within(blocks: &[Block], first: NeuronId, mut room: usize) -> Option<NeuronId> {
+fn end_within(
+    blocks: &[Block],
+    first: NeuronId,
+    mut room: usize,
+    bytes_of: impl Fn(&Block, &Range<NeuronId>) -> usize,
+) -> Option<NeuronId> {
     for (nth, block) in holding(blocks, &(first..NeuronId::MAX)).iter().enumerate() {
         let mut wanted = block.ids.start.max(first)..block.ids.end;
-        let mut bytes = block.state().state_bytes(&wanted);
+        let mut bytes = bytes_of(block, &wanted);
         if bytes > room && nth > 0 {
             return Some(wanted.start);
         }
         while bytes > room && wanted.len() > 1 {
             let count = (wanted.len() as f64 * room as f64 / bytes as f64) as usize;
             wanted.end = wanted.start + count.clamp(1, wanted.len() - 1) as NeuronId;
-            bytes = block.state().state_bytes(&wanted);
+            bytes = bytes_of(block, &wanted);
         }
         if wanted.end < block.ids.end {
             return Some(wanted.end);

@@ -35,7 +35,7 @@ const MOST_COMPARED: usize = 16;
 const YIELD_AFTER: Duration = Duration::from_micros(50);
 /// While it waits for the engine's other threads it goes on for this long, and only then sleeps.
 const SLEEP_AFTER: Duration = Duration::from_millis(3);
-/// While the engine's caller waits, the core is better left to whatever brings the spikes. So is it to an overbooked host.
+/// While the engine's caller waits, the core is better left to whatever brings the spikes.
 const SLEEP_SOON_AFTER: Duration = Duration::from_micros(200);
 /// The state of more neurons than this, for each thread, comes from memory in each step. With fewer, prefetching it is a loss.
 const MOST_CACHED_NEURONS: usize = 100_000;
@@ -58,6 +58,8 @@ pub struct Scheduler {
     meeting: AtomicU32,
     /// Whether the engine's caller is inside a call that takes steps, or is likely to be back at once.
     pub is_called: AtomicBool,
+    /// Whether an idle thread sleeps where it would offer its core to others, which would hand it to a spinner.
+    pub sleeps_at_once: AtomicBool,
     /// How many threads may work. The others wait in `surplus`.
     threads: AtomicUsize,
     /// Raised to have the threads let go of the blocks, and look anew which are theirs.
@@ -128,7 +130,7 @@ impl Scheduler {
     }
 
     /// Lets the other threads take the caller's blocks on to the meeting, until it is back.
-    pub fn stand_in(&self) {
+    pub fn lend_blocks(&self) {
         self.until.store(self.meeting.load(Relaxed), Release);
     }
 
@@ -315,9 +317,11 @@ impl<'a> Turn<'a> {
     /// Spins until it has work of its own again, or has done some for another thread. Returns `false` if it gives up.
     fn idle(&mut self, is_over: impl Fn() -> bool) -> bool {
         let (began, mut seen_ready) = (Instant::now(), None::<(usize, Step)>);
-        let Scheduler { is_called, contention, .. } = self.scheduler;
+        let Scheduler { is_called, sleeps_at_once, .. } = self.scheduler;
         let sleep_after = || {
-            if is_called.load(Relaxed) && !contention.is_overbooked() {
+            if sleeps_at_once.load(Relaxed) {
+                YIELD_AFTER
+            } else if is_called.load(Relaxed) {
                 SLEEP_AFTER
             } else {
                 SLEEP_SOON_AFTER
@@ -340,7 +344,7 @@ impl<'a> Turn<'a> {
             }
             let ready = self.others().filter(|&at| self.is_ready(at)).map(|at| (at, self.blocks[at].step()));
             seen_ready = ready.take(MOST_COMPARED).min_by_key(|&(_, step)| step);
-            if began.elapsed() > YIELD_AFTER {
+            if (YIELD_AFTER..sleep_after()).contains(&began.elapsed()) {
                 std::thread::yield_now();
             }
         }

@@ -11,12 +11,13 @@ use serde_json::json;
 use super::*;
 use crate::ordered::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::sums::Sums;
+use crate::thread_pool::Threads;
+
+/// The spikes, the samples, the number of synaptic events and the last state.
+type Outcome = (Vec<Spike>, Vec<Vec<Sample>>, u64, Vec<Vec<u8>>);
 
 /// Two engines with about half of the neurons each, which take turns step by step.
-fn run_pair(
-    network: &Arc<Network>,
-    mut meddle: impl FnMut(&mut CpuEngine),
-) -> (Vec<Spike>, Vec<Vec<Sample>>, u64) {
+fn run_pair(network: &Arc<Network>, mut meddle: impl FnMut(&mut CpuEngine)) -> Outcome {
     let (all, config) =
         (network.neuron_count(), Config { threads: 3, synapses: SynapseMode::Drawn, ..Config::default() });
     let build = |owned| CpuEngine::build(Arc::clone(network), 7, &[owned], &config, 0).unwrap();
@@ -38,7 +39,37 @@ fn run_pair(
         spikes.extend(fired.concat());
     }
     let samples = engines.iter_mut().flat_map(Engine::take_samples).collect();
-    (spikes, samples, engines.iter().map(|engine| engine.tally().synaptic_events).sum())
+    let states = engines.iter_mut().flat_map(state_by_neuron).collect();
+    (spikes, samples, engines.iter().map(|engine| engine.tally().synaptic_events).sum(), states)
+}
+
+/// It does not show how the neurons are cut into blocks.
+fn state_by_neuron(engine: &mut CpuEngine) -> Vec<Vec<u8>> {
+    let (supplements, own): (Vec<_>, Vec<_>) =
+        engine.save_from(0, usize::MAX).0.into_iter().partition(NeuronStates::is_supplement);
+    let neurons = own.iter().flat_map(|it| it.neurons.clone().filter_map(|id| it.slice(&(id..id + 1))));
+    neurons.chain(supplements).flat_map(|it| it.columns).map(|it| it.values.into()).collect()
+}
+
+/// Each of the `changes` has a step, a block to split after it, the number of parts, and an input to store.
+fn is_alike_with(model: &Model, changes: &[(Step, Index, u32, Index)]) -> bool {
+    let network = Arc::new(model.check().unwrap());
+    let changed = run_pair(&network, |engine| {
+        let (layout, step) = (&mut engine.layout, engine.step);
+        let Some((_, block, count, input)) =
+            changes.iter().find(|it| it.0 == step && !layout.blocks.is_empty())
+        else {
+            return;
+        };
+        let at = block.index(layout.blocks.len());
+        let mut parts = layout.parts(&layout.blocks[at], *count);
+        if !parts[0].is_stored.is_empty() {
+            *input.get_mut(&mut parts[0].is_stored) = true;
+        }
+        layout.blocks.splice(at..=at, parts);
+        engine.rebuild(Keep::EventsInFlight).unwrap();
+    });
+    changed == run_pair(&network, |_| ())
 }
 
 proptest! {
@@ -49,19 +80,15 @@ proptest! {
         model in arbitrary::model(),
         changes in vec((1..400u32, any::<Index>(), 1..4u32, any::<Index>()), 1..20),
     ) {
-        let network = Arc::new(model.check().unwrap());
-        let changed = run_pair(&network, |engine| {
-            let (layout, step) = (&mut engine.layout, engine.step);
-            let Some((_, block, count, input)) = changes.iter().find(|it| it.0 == step && !layout.blocks.is_empty()) else { return };
-            let at = block.index(layout.blocks.len());
-            let mut parts = layout.parts(&layout.blocks[at], *count);
-            if !parts[0].is_stored.is_empty() {
-                *input.get_mut(&mut parts[0].is_stored) = true;
-            }
-            layout.blocks.splice(at..=at, parts);
-            engine.rebuild(Keep::EventsInFlight).unwrap();
-        });
-        prop_assert!(changed == run_pair(&network, |_| ()));
+        prop_assert!(is_alike_with(&model, &changes));
+    }
+
+    #[test]
+    fn so_can_those_whose_synapses_learn_or_have_passes(
+        model in prop_oneof![arbitrary::plastic_model(), arbitrary::clocked_model()],
+        changes in vec((1..400u32, any::<Index>(), 1..4u32, any::<Index>()), 20..60),
+    ) {
+        prop_assert!(is_alike_with(&model, &changes));
     }
 
     #[test]
@@ -88,9 +115,7 @@ proptest! {
                 assert!(spikes.last().is_none_or(|spike| spike.step <= step));
             }
             // The clock decides whether blocks are split.
-            let neurons = engine.save_from(0, usize::MAX).0.into_iter().flat_map(|it| it.split(1));
-            let values = Vec::from_iter(neurons.flat_map(|it| it.columns).map(|it| it.values));
-            (spikes, engine.take_samples(), values)
+            (spikes, engine.take_samples(), state_by_neuron(&mut engine))
         };
         prop_assert!(alone(&aheads) == alone(&[0]));
     }
@@ -129,6 +154,42 @@ fn only_blocks_that_learn_have_several_segments() {
     };
     assert!(largest("stdp_synapse") > crate::sums::SEGMENT);
     assert_eq!(["static_synapse", "tsodyks_synapse"].map(largest), [crate::sums::SEGMENT; 2]);
+}
+
+#[test]
+fn plastic_blocks_are_cut_for_a_hot_spot_unless_it_would_cover_most_of_the_work() {
+    let largest_of = |areas: u32| {
+        let populations = (0..areas)
+            .map(|nth| json!({"name": format!("E{nth}"), "size": 96_000 / areas, "model": "iaf_psc_exp"}));
+        let projections = (0..areas).map(|nth| format!("E{nth}")).map(|name| {
+            json!({"source": name, "target": name, "rule": {"fixed_indegree": 1000}, "weight": 1, "delay": 1, "synapse_model": "stdp_synapse"})
+        });
+        let model =
+            json!({"populations": Vec::from_iter(populations), "projections": Vec::from_iter(projections)});
+        let (network, mut layout) =
+            (Model::from_tree(model).unwrap().check().unwrap(), EngineLayout::default());
+        let config = Config { threads: 8, rates_hz: vec![3.0; areas as usize], ..Config::default() };
+        layout.assign(&network, &[0..96_000; 1], &config);
+        layout.blocks.iter().map(|block| block.neurons.len()).max().unwrap()
+    };
+    // A thread's share is 12,000 neurons.
+    let [of_one_area, of_eight] = [1, 8].map(largest_of);
+    assert!(of_one_area >= 12_000 && of_eight < 4800, "{of_one_area}, {of_eight}");
+}
+
+#[test]
+fn threads_that_share_the_saving_of_a_block_change_no_byte() {
+    let model = json!({"populations": [{"name": "E", "size": 900, "model": "iaf_psc_exp"}],
+        "projections": [{"source": "E", "target": "E", "rule": {"pairwise_bernoulli": 0.6}, "delay": 1,
+            "weight": {"uniform": {"min": 1, "max": 9}}, "synapse_model": "stdp_synapse"}]});
+    let network = Arc::new(Model::from_tree(model).unwrap().check().unwrap());
+    let engine = CpuEngine::build(network, 7, &[0..900; 1], &Config::default(), 0).unwrap();
+    let saved = |threads| {
+        let states =
+            engine.scheduler.read().blocks[0].state().save(&(13..871), engine.builder.pool.threads(threads));
+        Vec::from_iter(states.unwrap().columns.into_iter().map(|column| column.values))
+    };
+    assert!(saved(5) == saved(1));
 }
 
 #[test]
@@ -234,7 +295,7 @@ impl OrderedInput for Witness {
         self.0.send((step, spikes.collect())).unwrap();
     }
 
-    fn save(&mut self, _: &Range<NeuronId>) -> Vec<StateColumn> {
+    fn save(&mut self, _: &Range<NeuronId>, _: Threads) -> Vec<StateColumn> {
         Vec::new()
     }
 
@@ -275,4 +336,43 @@ fn an_ordered_input_sees_each_step_once_with_the_spikes_of_its_own_engine_and_of
             assert_eq!(found, Vec::from_iter(sent.copied()));
         }
     }
+}
+
+/// The two projections have other events of their targets, so they share no input.
+#[test]
+fn a_kept_engine_forgets_as_a_resumed_one_once_the_pairing_time_of_another_projection_has_changed() {
+    let [old, new] = [1, 30].map(|tau| {
+        let rule = |event: &str| {
+            json!({
+                "equations": "w : 1", "params": {"tau": 1}, "on_post": "w += 0.001*tau", "post_event": event,
+                "lazy": true, "pairing_times": "tau",
+            })
+        };
+        let projection = |model: &str, tau: u32| {
+            json!({
+                "source": "silent", "target": "cells", "rule": "all_to_all", "weight": 1, "delay": 1,
+                "synapse_model": model, "params": {"tau": tau},
+            })
+        };
+        let model = json!({
+            "synapse_models": {"first": rule(""), "second": rule("V_m_post > -55.1")},
+            "populations": [
+                {"name": "silent", "size": 2, "model": "poisson_source", "params": {"rate": 0}},
+                {"name": "cells", "size": 2, "model": "iaf_psc_exp", "params": {"I_e": 500}},
+            ],
+            "projections": [projection("first", 1), projection("second", tau)],
+        });
+        Arc::new(Model::from_tree(model).unwrap().check().unwrap())
+    });
+    let (all, config) = (std::slice::from_ref(&(0..4)), Config::default());
+    let mut kept = CpuEngine::build(old, 1, all, &config, 0).unwrap();
+    kept.advance(100, &mut Vec::new()).unwrap();
+    let mut resumed = CpuEngine::build(Arc::clone(&new), 1, all, &config, 100).unwrap();
+    resumed.load(&kept.save(all)).unwrap();
+    kept.restart(new, kept.builder.seeds, all, &config, 100, true).unwrap();
+    let [kept, resumed] = [kept, resumed].map(|mut engine| {
+        engine.advance(21_000, &mut Vec::new()).unwrap();
+        state_by_neuron(&mut engine)
+    });
+    assert!(kept == resumed);
 }

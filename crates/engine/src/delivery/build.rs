@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{ConnectionList, Ends, ModelError, Network, NeuronId, Projection, Seeds};
+use ranvier_model::{Ends, ModelError, Network, NeuronId, Projection, Seeds};
 use ranvier_wiring::{
     self as wiring, ComputedWeights, Executor, FixedPointScale, SpatialScratch, SpatialWiring, TargetRule,
     Tile, TileSynapse,
 };
 
 use super::input::{BlockTiles, Rows};
+use super::list_rows::{GROUP, ListRows};
 use super::listed::ListedSynapses;
 use super::near::{FarSources, NearSources};
 use super::positions::SourcePositions;
@@ -22,9 +23,6 @@ use super::spec::InputSpec;
 use super::stored::{StoredBuilder, StoredRows};
 use super::weights::Weights;
 use crate::BuildError;
-
-/// Synapses that follow no rule are stored for so many sources at a time.
-const GROUP: u32 = 256;
 
 /// The synapses of one projection onto one [segment](crate::sums::SEGMENT) of a block.
 pub struct BlockProjection {
@@ -240,8 +238,8 @@ impl SynapseBuilder {
             wired.drawn = Some(Rows::Spatial(Arc::clone(&patch)));
             let first_neuron = network.populations[spec.source].neurons.start;
             wired.near = Some(NearSources { patch, stored: None, first_neuron, far: FarSources::default() });
-        } else if let Some(list) = projection.rule.list() {
-            self.read_list(network, projection, list, block, scale, &mut wired)?;
+        } else if projection.rule.list().is_some() {
+            self.read_list(network, projection, block, scale, &mut wired)?;
         }
         self.scale(network, block, &mut wired);
         Ok(wired)
@@ -323,31 +321,25 @@ impl SynapseBuilder {
         &self,
         network: &Network,
         projection: &Projection,
-        list: &ConnectionList,
         block: &Range<NeuronId>,
         scale: FixedPointScale,
         wired: &mut BlockProjection,
     ) -> Result<(), BuildError> {
         let ProjectionCommon { spec, ends, .. } = &*wired.common;
-        let mut listed =
-            wiring::listed_synapses(network, self.seeds.seed, spec.projection, list, block.clone(), scale)?;
+        let mut listed = ListRows::read((network, self.seeds.seed), spec.projection, block, scale)?;
         let is_open = self.open_lists.contains(&spec.projection);
         if is_open || projection.p_transmit().is_some() {
-            listed.sort_unstable_by_key(|it| (it.source, it.target, it.delay_steps, it.weight.to_bits()));
+            listed.put_in_order();
         }
-        wired.repeats = projection.p_transmit().map(|_| {
-            let pairs = listed.chunk_by(|a, b| (a.source, a.target) == (b.source, b.target));
-            pairs.flat_map(|pair| 0..pair.len() as u32).collect()
-        });
+        wired.repeats = projection.p_transmit().map(|_| listed.repeats().collect());
         let firsts = [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
         wired.listed = is_open.then(|| Box::new(ListedSynapses::new(&listed, block, firsts)));
-        listed.iter_mut().for_each(|it| it.source = ends.sources.position(it.source - firsts[0]));
-        if !listed.is_sorted_by_key(|it| it.source / GROUP) {
-            listed.sort_unstable_by_key(|it| it.source / GROUP);
+        listed.group();
+        let mut lines = Vec::new();
+        if !spec.has_one_weight {
+            lines.reserve_exact(listed.len());
+            listed.iter().for_each(|it| lines.push(Weights::line(it.place.into(), scale.count(it.weight))));
         }
-        let weighted = listed.iter().take(if spec.has_one_weight { 0 } else { listed.len() });
-        let mut lines =
-            Vec::from_iter(weighted.map(|it| Weights::line(it.target - block.start, scale.count(it.weight))));
         if spec.has_lines_in_rows {
             wired.weights = Arc::new(Weights::Explicit);
         } else if !spec.has_one_weight {
@@ -355,10 +347,15 @@ impl SynapseBuilder {
         }
         wired.synapses = listed.len() as u64;
         let mut numbers = 0..;
-        let groups = listed.chunk_by(|a, b| a.source / GROUP == b.source / GROUP).map(|group| {
-            Vec::from_iter(group.iter().zip(&mut numbers).map(|(synapse, number)| {
-                let entry = if spec.has_one_weight { synapse.target - block.start } else { number };
-                TileSynapse { source: synapse.source, number, delay: synapse.delay_steps, entry }
+        let groups = listed.groups().map(|group| {
+            Vec::from_iter(group.iter().zip(&mut numbers).map(|(row, number)| {
+                let entry = if spec.has_one_weight { row.place.into() } else { number };
+                TileSynapse {
+                    source: ends.sources.position(row.source),
+                    number,
+                    delay: row.delay_steps.into(),
+                    entry,
+                }
             }))
         });
         wired.stored = self.store_any(&wired.common, listed.len(), lines, groups);
@@ -409,6 +406,11 @@ impl SynapseBuilder {
 }
 
 impl BlockProjection {
+    /// Its index in the network.
+    pub fn projection(&self) -> usize {
+        self.common.spec.projection
+    }
+
     pub fn is_drawn(&self) -> bool {
         self.drawn.is_some()
     }

@@ -75,8 +75,8 @@ impl ListStates {
     pub fn save(&self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
         let places = self.places(neurons);
         let column = |(index, saved): (usize, &WeightsByTarget)| {
-            let bytes =
-                Vec::from_iter(saved.weights[saved.span(&places)].iter().flat_map(|it| it.to_le_bytes()));
+            let bytes = Vec::from_iter(saved.weights[saved.span(&places)].iter().map(|it| it.to_le_bytes()))
+                .into_flattened();
             let lengths = saved.lengths[places.clone()].iter().copied();
             StateColumn::of_lists(&column_name(index), ElementType::F64, lengths, bytes)
         };

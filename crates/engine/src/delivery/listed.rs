@@ -1,4 +1,5 @@
-//! The synapses of a list onto one block, once their weights are read or set. Until then only their counts are in memory.
+//! The synapses of a list onto one block, once their weights are set. Until then only their counts are in memory, and
+//! a query reads the list again.
 //!
 //! All that sets weights comes down to [`ListedSynapses::write`].
 
@@ -7,6 +8,7 @@ use std::ops::Range;
 use ranvier_model::{MiscountedWeights, NeuronId, Synapse, View, WeightAssignment, chosen_rows};
 use ranvier_wiring::FixedPointScale;
 
+use super::list_rows::{ListRow, ListRows};
 use super::list_state::WeightsByTarget;
 use super::weights::Weights;
 
@@ -35,22 +37,21 @@ impl ListedSynapses {
     pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + 3 * size_of::<f64>();
 
     /// For these `synapses` onto a `block`, which are in order.
-    pub fn new(synapses: &[Synapse], block: &Range<NeuronId>, firsts: [NeuronId; 2]) -> Self {
+    pub fn new(synapses: &ListRows, block: &Range<NeuronId>, firsts: [NeuronId; 2]) -> Self {
         let mut initial =
             WeightsByTarget { lengths: vec![0; block.len()], weights: vec![0.0; synapses.len()] };
-        synapses.iter().for_each(|it| initial.lengths[(it.target - block.start) as usize] += 1);
+        synapses.iter().for_each(|it| initial.lengths[usize::from(it.place)] += 1);
         let starts =
             initial.lengths.iter().scan(0, |end, length| Some(std::mem::replace(end, *end + length)));
         let mut next = Vec::from_iter(starts);
-        let own = |it: &Synapse| {
-            let place = (it.target - block.start) as usize;
-            let position = next[place];
-            next[place] += 1;
-            initial.weights[position as usize] = it.weight;
-            let (source, delay_steps) = (it.source - firsts[0], it.delay_steps as u16);
-            ListedSynapse { source, place: place as u16, delay_steps, position }
+        let own = |&ListRow { source, place, delay_steps, weight }: &ListRow| {
+            let position = next[usize::from(place)];
+            next[usize::from(place)] += 1;
+            initial.weights[position as usize] = weight;
+            ListedSynapse { source, place, delay_steps, position }
         };
-        let synapses = synapses.iter().map(own).collect();
+        let (rows, mut synapses) = (synapses, Vec::with_capacity(synapses.len()));
+        synapses.extend(rows.iter().map(own));
         Self { synapses, initial, block: block.start - firsts[1]..block.end - firsts[1], firsts }
     }
 
@@ -65,6 +66,21 @@ impl ListedSynapses {
         assignment: &WeightAssignment,
         weights: &mut WeightsByTarget,
     ) -> Result<(), MiscountedWeights> {
+        let (ends, sources) = ([self.synapses.first(), self.synapses.last()], &assignment.sources);
+        if sources.is_contiguous()
+            && ends.into_iter().flatten().all(|it| sources.position(it.source).is_some())
+        {
+            // All synapses of the chosen targets are meant, so their weights are visited in the order in which they lie.
+            return assignment.apply(&self.block, |visit| {
+                let mut rest = &mut weights.weights[..];
+                for (target, &length) in self.block.clone().zip(&weights.lengths) {
+                    let own = rest.split_off_mut(..length as usize).expect("the lengths add up");
+                    if assignment.targets.position(target).is_some() {
+                        own.iter_mut().for_each(|weight| visit(target, weight));
+                    }
+                }
+            });
+        }
         assignment.apply(&self.block, |visit| {
             for it in self.chosen(&assignment.sources, &assignment.targets) {
                 visit(self.block.start + u32::from(it.place), &mut weights.weights[it.position as usize]);

@@ -19,6 +19,7 @@ mod build;
 mod delay_buffer;
 mod history;
 mod input;
+mod list_rows;
 mod list_state;
 mod listed;
 mod near;
@@ -44,14 +45,14 @@ pub use self::build::{BlockProjection, SynapseBuilder, TileRun};
 pub use self::delay_buffer::DelayBuffer;
 pub use self::history::SpikeHistory;
 use self::input::{Input, Rows, ZeroDelays};
-pub use self::list_state::ListStates;
+pub use self::list_state::{ListStates, WeightsByTarget};
 pub use self::listed::ListedSynapses;
 pub use self::near::FarSources;
 use self::near::NearSources;
 pub use self::positions::SourcePositions;
 use self::queue::{InputQueue, QueueParts};
 use self::scaling::ScalingScratch;
-pub use self::spec::{InputKind, InputSpec};
+pub use self::spec::{InputKind, InputSpec, STEPS_A_COPY};
 pub use self::stored::{DelayFormat, Format};
 use self::weights::WeightScratch;
 pub use self::weights::Weights;
@@ -156,7 +157,7 @@ impl Inputs {
         let (population, start) = (&context.network.populations[population], context.step);
         let explicit = Arc::new(Weights::Explicit);
         for BlockProjection { common, segment, drawn, near, stored, weights, scaling, targets, .. } in
-            projections
+            projections.iter().filter(|it| it.common.spec.takes_spikes)
         {
             let spec @ &InputSpec { lookahead, reach, needed_after, .. } = &common.spec;
             let (history, receptor) =

@@ -1,12 +1,12 @@
 //! Keeping what is still right of a block's synapses, when the network or the weights of a list have changed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_model::{
-    ChosenPair, Extremes, Network, NeuronId, Projection, Seeds, Step, Synapse, Value, WeightAssignment, hull,
-};
+use ranvier_model::{Network, NeuronId, Projection, Seeds, Step, Value, WeightAssignment};
 use ranvier_wiring::FixedPointScale;
 
+use super::list_rows::ListRows;
 use super::list_state::{ListState, ListStates, WeightsByTarget};
 use super::listed::ListedSynapses;
 use super::weights::Weights;
@@ -32,14 +32,12 @@ impl SynapseBuilder {
         self.tiles.retain(|(projection, _), _| self.inherited.contains_key(projection));
     }
 
-    /// Has the blocks of a list keep its weights from now on, for which they read it again. Says whether that is new.
-    pub fn open_list(&mut self, spec: &InputSpec) -> bool {
-        let is_new = spec.is_list() && !spec.is_ordered && self.open_lists.insert(spec.projection);
-        if is_new {
+    /// Has the blocks of a list keep its weights from now on, for which they read it again.
+    pub(super) fn open_list(&mut self, spec: &InputSpec) {
+        if spec.is_list() && !spec.is_ordered && self.open_lists.insert(spec.projection) {
             self.commons.remove(&spec.projection);
             self.inherited.remove(&spec.projection);
         }
-        is_new
     }
 
     /// Whether [`renew`](Self::renew) has anything to do.
@@ -156,31 +154,33 @@ fn start_from_saved<'a>(
     }
 }
 
-impl BlockProjection {
-    /// The `chosen` synapses, if they are its own and it is an open list. If they `are_assigned`, their weights include the
-    /// assignments that have come since the last step.
-    pub fn list(&self, chosen: &ChosenPair, states: &ListStates, are_assigned: bool) -> Vec<Synapse> {
-        let Some((listed, present)) = self.open(chosen.projection, states) else { return Vec::new() };
-        let saved = states.lists[&chosen.projection].saved.as_deref().unwrap_or(&listed.initial);
-        listed.list(if are_assigned { present } else { saved }, &chosen.sources, &chosen.targets)
-    }
-
-    /// The range that the weights of such a list would have after a `new` assignment.
-    pub fn range_after(&self, index: usize, states: &ListStates, new: &WeightAssignment) -> Option<Extremes> {
-        let (listed, weights) = self.open(index, states)?;
-        let mut weights = weights.clone();
-        // A wrong number of weights is reported when the assignment is made.
-        _ = listed.write(new, &mut weights);
-        weights.weights.into_iter().map(|it| (it, it)).reduce(hull)
-    }
-
-    fn open<'a>(
-        &'a self,
-        index: usize,
-        states: &'a ListStates,
-    ) -> Option<(&'a ListedSynapses, &'a WeightsByTarget)> {
-        let listed = self.listed.as_ref().filter(|_| self.common.spec.projection == index)?;
-        Some((listed, states.lists[&index].present.as_deref().unwrap_or(&listed.initial)))
+impl SynapseBuilder {
+    /// Shows `read` the synapses of the list that is `wired`, with their weights. Those include the assignments that have come since the
+    /// last step if they `are_assigned`. It is shown at least the synapses onto the `wanted` neurons.
+    ///
+    /// A list that is not open is read from its file for this. To keep it would take memory that no plan has counted.
+    pub fn with_list<T>(
+        &self,
+        network: &Network,
+        scale: FixedPointScale,
+        (wired, states): (&BlockProjection, &ListStates),
+        (wanted, are_assigned): (&Range<NeuronId>, bool),
+        read: impl FnOnce(&ListedSynapses, &WeightsByTarget) -> T,
+    ) -> Result<T, BuildError> {
+        let index = wired.common.spec.projection;
+        if let Some(listed) = &wired.listed {
+            let weights =
+                if are_assigned { &states.lists[&index].present } else { &states.lists[&index].saved };
+            return Ok(read(listed, weights.as_deref().unwrap_or(&listed.initial)));
+        }
+        let (projection, segment) = (&network.projections[index], &wired.segment);
+        let [first, end] = [wanted.start, wanted.end].map(|it| it.clamp(segment.start, segment.end));
+        let mut synapses = ListRows::read((network, self.seeds.seed), index, &(first..end), scale)?;
+        synapses.put_in_order();
+        let firsts = [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
+        let listed = ListedSynapses::new(&synapses, &(first..end), firsts);
+        drop(synapses);
+        Ok(read(&listed, &listed.initial))
     }
 }
 

@@ -2,12 +2,16 @@
 
 use std::ops::Range;
 
-use ranvier_model::{End, Network, NeuronId, Step, Value};
+use ranvier_model::{Dynamics, End, Network, NeuronId, Projection, Step, Symmetry, Value};
 use ranvier_wiring::{Bands, Tiling, Wiring};
 
 use super::near::Neighbourhood;
+use super::positions::SourcePositions;
 use super::scaling::Scaling;
 use crate::sums::SEGMENT;
+
+/// One copy of a target's decaying variable serves at most so many steps. More would save memory traffic, and cost each reader arithmetic.
+pub const STEPS_A_COPY: u32 = 16;
 
 /// One projection onto a population, with the numbers that its costs and formats follow from.
 #[derive(Clone)]
@@ -17,6 +21,8 @@ pub struct InputSpec {
     /// The population of its sources, and how many of those it has.
     pub source: usize,
     pub sources: u32,
+    /// The memory of their [`SourcePositions`].
+    pub positions_bytes: f64,
     targets: End,
     /// The first neuron of its targets' population.
     first_target: NeuronId,
@@ -32,6 +38,10 @@ pub struct InputSpec {
     pub reach: Step,
     /// The fewest steps from a spike to one that cannot be taken without it. A sample may need it a step before the sums.
     pub needed_after: Step,
+    /// Whether each of its synapses has a mirror image.
+    pub is_symmetric: bool,
+    /// If not, its sources' spikes need no history, and never hold its targets up.
+    pub takes_spikes: bool,
     /// Whether some of its synapses may have a delay of 0.
     pub has_zero_delays: bool,
     /// If so, a stored entry needs no more than its target.
@@ -46,8 +56,10 @@ pub struct InputSpec {
     pub is_plastic: bool,
     /// If they follow equations, how much those have to do for a spike of the source.
     pub cost_of_equations: Option<f64>,
-    /// How many variables each target copies after each step for them, unless it does so for an earlier projection.
+    /// How many variables each target copies in a step for them on average, unless it does so for an earlier projection.
     pub kept_variables: f64,
+    /// What its passes take for a synapse in the average step, in units of one addition.
+    pub cost_of_passes: f64,
     /// If it is a modulator, the synapses of each target that one of its spikes reaches.
     pub modulated_each: f64,
     /// Whether its weights differ from spike to spike.
@@ -63,17 +75,31 @@ pub enum InputKind {
 }
 
 /// See [`InputSpec::kept_variables`].
-fn kept_variables(network: &Network, index: usize) -> usize {
+fn kept_variables(network: &Network, index: usize) -> f64 {
     let (earlier, own) = (&network.projections[..index], &network.projections[index]);
-    let Some(compiled) = own.synapse_equations().map(|it| &it.compiled) else { return 0 };
-    let count = compiled.is_read_by_on_pre.iter().filter(|&&it| it).count();
+    let Some(compiled) = own.synapse_equations().map(|it| &it.compiled) else { return 0.0 };
+    let copies = copies_a_step(network, own);
     let mut others =
         earlier.iter().rev().filter(|it| it.target == own.target).filter_map(|it| it.synapse_equations());
-    if count > 0 && others.any(|it| it.compiled.target_variables == compiled.target_variables) {
-        0
+    if copies > 0.0 && others.any(|it| it.compiled.target_variables == compiled.target_variables) {
+        0.0
     } else {
-        count
+        copies
     }
+}
+
+/// How many copies of its variables a target makes for the presynaptic statements of a `projection`, in the mean over the steps.
+fn copies_a_step(network: &Network, projection: &Projection) -> f64 {
+    let compiled = &projection.synapse_equations().expect("it reads variables").compiled;
+    let decays = |name: &String| match &network.populations[projection.target].dynamics {
+        Dynamics::Equations(model) if compiled.post_update.is_none() && compiled.post_event.is_none() => {
+            let mut variables = model.compiled.variables.iter().zip(&model.compiled.decays);
+            variables.any(|(own, decay)| own == name && decay.is_some())
+        }
+        _ => false,
+    };
+    let read = compiled.target_variables.iter().zip(&compiled.is_read_by_on_pre).filter(|it| *it.1);
+    read.fold(0.0, |sum, (it, _)| sum + if decays(&it.name) { 1.0 / f64::from(STEPS_A_COPY) } else { 1.0 })
 }
 
 impl InputSpec {
@@ -93,6 +119,7 @@ impl InputSpec {
             },
             source: projection.source,
             sources,
+            positions_bytes: SourcePositions::bytes(&ends.sources),
             targets: ends.targets,
             first_target: target.neurons.start,
             density: network.expected_synapses(projection) / f64::from(sources) / f64::from(targets),
@@ -102,11 +129,14 @@ impl InputSpec {
             lookahead: network.steps_to_sums(projection),
             needed_after: network.lookahead_steps(projection),
             reach: (network.delay_steps(projection).end() + target.input_lag_steps()).max(1),
-            has_zero_delays: network.has_zero_delays(projection),
+            is_symmetric: projection.symmetry != Symmetry::None,
+            takes_spikes: !projection.ignores_spikes(),
+            has_zero_delays: network.has_zero_delays(projection) && !projection.ignores_spikes(),
             is_ordered: projection.has_state(),
             is_plastic: projection.stdp().is_some(),
             cost_of_equations: projection.synapse_equations().map(|it| it.compiled.relative_cost()),
-            kept_variables: kept_variables(network, index) as f64,
+            cost_of_passes: projection.cost_of_passes(network.dt_ms),
+            kept_variables: kept_variables(network, index),
             modulated_each: modulated.map(|it| network.expected_synapses(it)).sum::<f64>()
                 / f64::from(targets),
             // Synapses that fail are told apart by the rest of their entries.
@@ -172,7 +202,7 @@ impl InputSpec {
 
     /// The spikes in a step of the sources near so many `targets`, if each neuron of each population has so many.
     pub fn spikes(&self, spikes_each: &[f64], targets: usize) -> f64 {
-        self.sources_near(targets) * spikes_each[self.source]
+        if self.takes_spikes { self.sources_near(targets) * spikes_each[self.source] } else { 0.0 }
     }
 
     fn share_near(&self, targets: usize) -> f64 {

@@ -70,7 +70,8 @@ impl Prices {
             let row_ns = self.plastic_row_ns * mean_row.clamp(0.2, 1.0) + event_ns * mean_row;
             // Copying a variable of a neuron takes about half as long as the step of a simple one.
             let keeping_ns = spec.kept_variables * targets as f64 * self.neuron_ns / 2.0;
-            return spikes * row_ns + modulated * event_ns + keeping_ns;
+            let passes_ns = spec.cost_of_passes * spec.synapses(targets) * self.instruction_ns;
+            return spikes * row_ns + modulated * event_ns + keeping_ns + passes_ns;
         }
         let buffered = match Format::new(spec, mean_row).delays {
             DelayFormat::Shared => 0.0,

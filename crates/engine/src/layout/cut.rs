@@ -1,5 +1,6 @@
 //! Cutting neurons into blocks, so that the threads can get equal shares of the estimated work.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_model::PopulationRange;
@@ -15,11 +16,11 @@ const GRAINS: [u32; 4] = [MOST_NEURONS, 2048, 512, FINEST_GRAIN];
 /// Shares of so many whole blocks are even enough.
 const MANY_BLOCKS: usize = 8;
 
-/// Threads can share only a part of a block's ordered input, and to split the block later means building it again. So a thread's share
-/// is cut into so many blocks, which a hot spot can spread over others...
-const ORDERED_BLOCKS_A_SHARE: f64 = 4.0;
+/// Threads can share only a part of a block's ordered input, and to split the block later means building it again. So such blocks are
+/// cut small enough at the start that none takes longer than a thread's share if its population becomes this many times as busy...
+const HOT_SPOT: f64 = 4.0;
 /// ...unless their thinner rows make them this many times as dear.
-const DEAREST_ORDERED_PARTS: f64 = 1.05;
+const DEAREST_ORDERED_PARTS: f64 = 1.3;
 
 /// A plastic row is read from memory and written back, at a price for each row. So where rows are thin, a block may have several
 /// segments. With more neurons than this, its own state would no longer stay in a core's cache.
@@ -44,6 +45,13 @@ impl EngineLayout {
         let (uncovered_ns, total_ns) = (sum_ns(&whole), sum_ns(&whole) + sum_ns(&kept));
         let threads = self.threads_for(total_ns);
         let share_ns = total_ns / threads as f64;
+        let mut work_shares = BTreeMap::<usize, f64>::new();
+        for block in whole.iter().chain(&kept) {
+            *work_shares.entry(block.population).or_default() += block.step_ns / total_ns;
+        }
+        // A hot spot that covers much of the work lengthens all shares, so its blocks may be large.
+        let longest_ns =
+            |population| share_ns * (1.0 + (HOT_SPOT - 1.0) * work_shares[&population]) / HOT_SPOT;
         let count = (uncovered_ns / share_ns).round().max(1.0);
         let needs_cuts = count > 1.0 && whole.len() < MANY_BLOCKS * count as usize;
         let candidates = GRAINS.into_iter().take(if needs_cuts { GRAINS.len() } else { 1 }).map(|grain| {
@@ -59,8 +67,11 @@ impl EngineLayout {
                     _ => too_little_ns = most_ns,
                 }
             }
-            let mut blocks =
-                Vec::from_iter(shares.iter().flat_map(|it| self.parts(it, self.ordered_parts(it, share_ns))));
+            let mut blocks = Vec::from_iter(
+                shares
+                    .iter()
+                    .flat_map(|it| self.parts(it, self.ordered_parts(it, longest_ns(it.population)))),
+            );
             blocks.extend(kept.iter().cloned());
             blocks.sort_by_key(|block| block.neurons.start);
             blocks.iter_mut().for_each(|block| block.thread = block.thread.min(threads - 1));
@@ -70,11 +81,10 @@ impl EngineLayout {
         self.blocks = candidates.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are grains").1;
     }
 
-    /// Into how many parts a block is cut for the sake of its ordered inputs.
-    fn ordered_parts(&self, block: &BlockLayout, share_ns: f64) -> u32 {
+    /// Into how many parts a block is cut for the sake of its ordered inputs, so that each takes about `longest_ns`.
+    fn ordered_parts(&self, block: &BlockLayout, longest_ns: f64) -> u32 {
         let has_ordered = self.inputs_onto(block).any(|(spec, ..)| spec.is_ordered && !spec.is_list());
-        let most =
-            if has_ordered { (ORDERED_BLOCKS_A_SHARE * block.step_ns / share_ns).round() as u32 } else { 1 };
+        let most = if has_ordered { (block.step_ns / longest_ns).round() as u32 } else { 1 };
         let is_cheap =
             |&count: &u32| sum_ns(&self.parts(block, count)) <= DEAREST_ORDERED_PARTS * block.step_ns;
         (2..=most).rev().find(is_cheap).unwrap_or(1)

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use ranvier_model::{Network, NeuronId, Payload, Spike, Synapse};
+use ranvier_model::{Network, NeuronId, Payload, SourceVariable, Spike, Step, Synapse};
 use ranvier_wiring::{Patch, RowIndex, RowLengths, TargetRule, TileSynapse, Tiling};
 
 use super::{BlockLayout, EngineLayout, Target};
-use crate::delivery::{
-    DelayBuffer, Format, InputKind, InputSpec, ListedSynapses, STEPS_AHEAD, SourcePositions,
-};
+use crate::coupling::ValueHistory;
+use crate::delivery::{DelayBuffer, Format, InputKind, InputSpec, ListedSynapses, STEPS_AHEAD};
 use crate::neurons::Neurons;
 use crate::short_term::SourceFactors;
 use crate::sums::SumsPool;
@@ -51,8 +51,61 @@ pub struct Footprint {
 
 /// Predicts an engine's memory without building it.
 pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Footprint {
-    let mut layout = EngineLayout::default();
-    layout.assign(network, owned, &Config { synapses: SynapseMode::Auto, ..config.clone() });
+    Footprints::new(network).of(network, &SharedInputs::default(), owned, config)
+}
+
+/// Predicts the memory of many engines of one network, and passes over all its projections only once.
+pub struct Footprints {
+    /// The projections onto each population.
+    incoming: Vec<Vec<usize>>,
+    /// See [`Network::memory_steps`].
+    pub(super) memory_steps: Step,
+    pub(super) source_variables: Vec<SourceVariable>,
+}
+
+/// The inputs of some populations, worked out once for all engines that have neurons of those.
+#[derive(Default)]
+pub struct SharedInputs(pub(super) BTreeMap<usize, Arc<[InputSpec]>>);
+
+impl Footprints {
+    /// Takes time in proportion to the projections.
+    pub fn new(network: &Network) -> Self {
+        Self {
+            incoming: ranvier_wiring::incoming(network),
+            memory_steps: network.memory_steps(),
+            source_variables: network.source_variables(),
+        }
+    }
+
+    /// Those of the populations that have any of the `owned` neurons.
+    pub fn shared_inputs(&self, network: &Network, owned: &[Range<NeuronId>]) -> SharedInputs {
+        let mut inputs = BTreeMap::new();
+        for (population, _) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
+            inputs.entry(population).or_insert_with(|| self.inputs_of(network, population));
+        }
+        SharedInputs(inputs)
+    }
+
+    pub(super) fn inputs_of(&self, network: &Network, population: usize) -> Arc<[InputSpec]> {
+        self.incoming[population].iter().map(|&index| InputSpec::new(network, index)).collect()
+    }
+
+    /// As [`footprint`], for the same `network`. What is `shared` only saves time.
+    pub fn of(
+        &self,
+        network: &Network,
+        shared: &SharedInputs,
+        owned: &[Range<NeuronId>],
+        config: &Config,
+    ) -> Footprint {
+        let (mut layout, config) =
+            (EngineLayout::default(), Config { synapses: SynapseMode::Auto, ..config.clone() });
+        layout.assign_with(network, self, shared, owned, &config);
+        footprint_of(layout, network, &config)
+    }
+}
+
+fn footprint_of(mut layout: EngineLayout, network: &Network, config: &Config) -> Footprint {
     let synapses: f64 = layout.all_inputs().map(|(spec, targets, _)| spec.synapses(targets.len())).sum();
     let measure = |layout: &EngineLayout| {
         let stored = layout.all_inputs().map(|(spec, targets, is_stored)| {
@@ -123,11 +176,8 @@ impl EngineLayout {
                 spec.sources_near(targets),
             )
         });
-        let specs = self.targets.values().flat_map(|target| &target.inputs);
-        let projections = specs.map(|spec| {
-            PROJECTION_BYTES
-                + SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources)
-        });
+        let specs = self.targets.values().flat_map(|target| target.inputs.iter());
+        let projections = specs.map(|spec| PROJECTION_BYTES + spec.positions_bytes);
         let weights = self.blocks.iter().map(|block| self.weights_bytes(block));
         let heard = self.heard(network);
         // A ring of spikes has room for up to twice what it holds, and the rings that it outgrew take as much again.
@@ -151,6 +201,7 @@ impl EngineLayout {
                 .chain(histories)
                 .sum::<f64>()
             + self.own_payload_bytes(network)
+            + self.value_bytes(network)
             + self.threads() as f64 * THREAD_BYTES
             + building.iter().rev().take(self.config.threads).sum::<f64>()
     }
@@ -162,7 +213,33 @@ impl EngineLayout {
             let slots = network.populations[*population].spike_factors.len();
             self.spikes_each[*population] * (neurons.len() * slots * size_of::<Payload>()) as f64
         });
-        (SURGE + 1.5) * a_step.sum::<f64>() * f64::from(network.memory_steps())
+        (SURGE + 1.5) * a_step.sum::<f64>() * f64::from(self.memory_steps)
+    }
+
+    /// The histories of the variables that synapses read in every step: of its own neurons, and of its synapses' other sources.
+    fn value_bytes(&self, network: &Network) -> f64 {
+        if self.source_variables.is_empty() {
+            return 0.0;
+        }
+        let (own, mut synapses) = (self.own_neurons(network), BTreeMap::<usize, [f64; 2]>::new());
+        for (&target, Target { inputs, .. }) in &self.targets {
+            for spec in
+                inputs.iter().filter(|spec| !network.projections[spec.projection].source_variables.is_empty())
+            {
+                let [count, near] = synapses.entry(spec.source).or_default();
+                (*count, *near) =
+                    (*count + spec.synapses(own[target]), spec.sources_near(own[target]).max(*near));
+            }
+        }
+        let bytes =
+            self.source_variables.iter().map(|&SourceVariable { population, memory_steps, .. }| {
+                let others = (network.populations[population].neurons.len() - own[population]) as f64;
+                let read = synapses
+                    .get(&population)
+                    .map_or(0.0, |&[count, near]| -near * libm::expm1(-count / near));
+                (own[population] as f64 + read.min(others)) * ValueHistory::bytes_each(memory_steps) as f64
+            });
+        bytes.sum()
     }
 
     /// Inputs with the same weights share a table and a delay buffer. This is what a `block` takes for each such set.
@@ -202,7 +279,7 @@ impl EngineLayout {
     fn heard(&self, network: &Network) -> Vec<f64> {
         let (own, mut heard) = (self.own_neurons(network), vec![0.0; network.populations.len()]);
         for (&target, Target { inputs, .. }) in &self.targets {
-            for spec in inputs {
+            for spec in inputs.iter() {
                 let sources = match spec.kind {
                     InputKind::Patches(_) => spec.sources_near(own[target]),
                     _ => network.populations[spec.source].neurons.len() as f64,
@@ -290,6 +367,10 @@ pub fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 
     let sorting = match spec.kind {
         // As they are read, and as they are sorted.
         InputKind::List => spec.synapses(targets) * (size_of::<Synapse>() + size_of::<TileSynapse>()) as f64,
+        // All of a block's come together, in a list that grows by doubling.
+        _ if spec.is_symmetric => {
+            spec.synapses(targets) * (size_of::<TileSynapse>() + 2 * size_of::<Synapse>()) as f64
+        }
         // As they are drawn, and as they are sorted.
         _ if spec.is_ordered => at_hand * (size_of::<TileSynapse>() + 2 * size_of::<Synapse>()) as f64,
         // A cell, an entry and a delay for each.

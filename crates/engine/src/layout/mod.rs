@@ -13,12 +13,12 @@ mod storing;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use ranvier_model::{Network, NeuronId, Step};
-use ranvier_wiring as wiring;
+use ranvier_model::{Network, NeuronId, SourceVariable, Step};
 
 pub use self::cost_model::{CostModel, LinearCost, PopulationCost};
-pub use self::memory::{Footprint, footprint};
+pub use self::memory::{Footprint, Footprints, SharedInputs, footprint};
 pub use self::prices::{PRICES, Prices};
 use crate::delivery::InputSpec;
 use crate::{Config, SynapseMode};
@@ -40,11 +40,14 @@ pub struct EngineLayout {
     pub storing_factor: f64,
     /// Its `steps_left` counts down.
     pub config: Config,
+    /// See [`Network::memory_steps`].
+    memory_steps: Step,
+    source_variables: Vec<SourceVariable>,
 }
 
 /// A population as the target of its inputs.
 pub struct Target {
-    pub inputs: Vec<InputSpec>,
+    pub inputs: Arc<[InputSpec]>,
     first_neuron: NeuronId,
     neuron_ns: f64,
     /// The most neurons in one of its blocks.
@@ -67,14 +70,31 @@ pub struct BlockLayout {
 impl EngineLayout {
     /// Lays out the `owned` neurons. Its blocks stay as they are as far as they can.
     pub fn assign(&mut self, network: &Network, owned: &[Range<NeuronId>], config: &Config) {
+        self.assign_with(network, &Footprints::new(network), &SharedInputs::default(), owned, config);
+    }
+
+    /// The same without a pass over all projections, since the `model` has what those would tell.
+    fn assign_with(
+        &mut self,
+        network: &Network,
+        model: &Footprints,
+        shared: &SharedInputs,
+        owned: &[Range<NeuronId>],
+        config: &Config,
+    ) {
+        self.memory_steps = model.memory_steps;
+        self.source_variables.clone_from(&model.source_variables);
         (self.spikes_each, self.config) = (spikes_each(network, &config.rates_hz), config.clone());
         let mut pieces: Vec<_> = owned.iter().flat_map(|range| network.pieces(range.clone())).collect();
         pieces.sort_by_key(|(_, neurons)| neurons.start);
-        let (mut known, incoming) = (std::mem::take(&mut self.targets), wiring::incoming(network));
+        let mut known = std::mem::take(&mut self.targets);
         for &(population, _) in &pieces {
             let new = || {
-                let inputs =
-                    Vec::from_iter(incoming[population].iter().map(|&index| InputSpec::new(network, index)));
+                let inputs = shared
+                    .0
+                    .get(&population)
+                    .cloned()
+                    .unwrap_or_else(|| model.inputs_of(network, population));
                 let population = &network.populations[population];
                 Target {
                     first_neuron: population.neurons.start,
@@ -150,7 +170,9 @@ impl EngineLayout {
     /// needs it, and the most to the sums that it is added to.
     pub fn sources(&self) -> BTreeMap<usize, [Step; 2]> {
         let mut sources = BTreeMap::new();
-        for spec in self.targets.values().flat_map(|target| &target.inputs) {
+        for spec in
+            self.targets.values().flat_map(|target| target.inputs.iter()).filter(|spec| spec.takes_spikes)
+        {
             let [lookahead, reach] = sources.entry(spec.source).or_insert([Step::MAX, 0]);
             (*lookahead, *reach) = (spec.needed_after.min(*lookahead), spec.reach.max(*reach));
         }

@@ -64,7 +64,7 @@ pub const PRICES: Prices = Prices {
     store_ns: 18.0,
     plastic_row_ns: 24.0,
     plastic_ns: 18.0,
-    equations_ns: 2.8,
-    equation_cost_ns: 9.5,
-    plastic_build_ns: 36.0,
+    equations_ns: 3.4,
+    equation_cost_ns: 4.5,
+    plastic_build_ns: 22.0,
 };

@@ -19,6 +19,7 @@ mod signal;
 mod sources;
 mod state;
 mod stimulus;
+mod summed;
 mod summing;
 mod values;
 mod varying;
@@ -48,8 +49,10 @@ use self::saving::StateSchema;
 pub use self::saving::state_bytes;
 use self::signal::Signal;
 use self::sources::{PoissonSource, SourceRates, SpikeSource};
-use self::state::{STRIP, StateArrays};
+pub use self::state::flush_tiny;
+use self::state::{STRIP, StateArrays, StripColumn};
 use self::stimulus::Stimulus;
+pub use self::summed::{SummedInput, SummedInto};
 use self::summing::SignalProbe;
 pub use self::summing::{SignalScratch, SignalSums};
 use self::values::Members;
@@ -59,7 +62,7 @@ use crate::FaultKind;
 use crate::sums::Sums;
 
 /// How often variables that have all but decayed are set to 0.
-const FLUSH_EVERY: Step = 256;
+pub const FLUSH_EVERY: Step = 256;
 
 /// Consecutive neurons of one population.
 pub struct Neurons {
@@ -76,6 +79,9 @@ pub struct Neurons {
     assignments: StateAssignments,
     drive: Option<DriveSampler>,
     varying: VaryingInput,
+    /// The injected current of the present step that they all have, and by strip what their synapses have summed for each, if any do.
+    current_pa: f64,
+    summed_pa: Vec<StripColumn<f64>>,
     receptors: usize,
     /// What they have fired, in order, until the engine takes it.
     pub spikes: Vec<Spike>,
@@ -92,6 +98,8 @@ pub struct NeuronScratch {
     counts: Counts,
     words: Words<STRIP>,
     output: StepOutput,
+    /// A strip of values that synapses read, and the registers that work those out.
+    shown: (Vec<f64>, Vec<ranvier_equations::Register>),
 }
 
 impl Neurons {
@@ -123,6 +131,8 @@ impl Neurons {
             assignments: StateAssignments::new(Arc::clone(&assignments), keys.fixed, indices.clone()),
             drive: stimulus.clone().map(|stimulus| DriveSampler::new(stimulus, keys, dt_ms, indices.clone())),
             varying: VaryingInput::new(level, keys, dt_ms, indices.clone()),
+            current_pa: 0.0,
+            summed_pa: Vec::new(),
             signals: SignalProbe::all(population, keys, &indices),
             indices,
             receptors: population.receptors(),
@@ -195,10 +205,16 @@ impl Neurons {
         &self.ids
     }
 
-    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there.
-    pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut NeuronScratch) {
+    /// Does what comes before a `step` itself: the assignments of that time, and the early input in the `sums`.
+    pub fn begin_step(
+        &mut self,
+        step: Step,
+        sums: &mut Sums,
+        scale: FixedPointScale,
+        scratch: &mut NeuronScratch,
+    ) {
         if self.fault.is_some() {
-            return sums.clear();
+            return;
         }
         for assignment in self.assignments.due(step - 1) {
             for (place, value) in self.assignments.values(assignment) {
@@ -210,14 +226,23 @@ impl Neurons {
             }
             self.state.renew_refractory();
         }
-        let NeuronScratch { drive, counts, words, output } = scratch;
+        let NeuronScratch { drive, output, .. } = scratch;
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
+        self.current_pa = current_pa;
         self.varying.enter(step);
         if let Some(sums) = sums.take_early() {
             let mut input =
                 StripInput { step, current_pa, own_currents_pa: None, sums, quantum: scale.quantum(), drive };
             self.model.take_early_input(&mut self.state, &mut input, &self.varying, output);
         }
+    }
+
+    /// Takes the `step` that has [begun](Self::begin_step), with the synaptic input in `sums`, and leaves zeros there.
+    pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut NeuronScratch) {
+        if self.fault.is_some() {
+            return sums.clear();
+        }
+        let (NeuronScratch { drive, counts, words, output, .. }, current_pa) = (scratch, self.current_pa);
         self.model.begin_step(&mut self.state, sums, scale.quantum());
         for strip in strips(self.ids.len()) {
             drive.clear(self.receptors, strip.len());
@@ -225,7 +250,14 @@ impl Neurons {
                 dispatch!(self.level, simd => sampler.sample(simd, &strip, step, counts, drive));
             }
             self.varying.add_drives(&strip, step, words, counts, drive);
-            let own_currents_pa = self.varying.currents_pa(&strip);
+            let mut own_currents_pa = self.varying.currents_pa(&strip);
+            if let Some(summed) = self.summed_pa.get_mut(strip.start / STRIP) {
+                summed
+                    .iter_mut()
+                    .zip(own_currents_pa.into_iter().flat_map(|it| &it[..]))
+                    .for_each(|(sum, own)| *sum += own);
+                own_currents_pa = Some(summed);
+            }
             let mut input =
                 StripInput { step, current_pa, own_currents_pa, sums, quantum: scale.quantum(), drive };
             self.model.step(strip.clone(), &mut self.state, &mut input, output);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_equations::Register;
+use ranvier_equations::{Register, StepDecay};
 use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
@@ -52,6 +52,11 @@ pub trait NeuronModel: Send {
     /// Whether a `recordable` is the variable with that number, plus the plain weights of any late input.
     fn is_plain_variable(&self, _recordable: usize) -> bool {
         false
+    }
+
+    /// For each of the first variables, its decay if that is all that changes it in a step in which the neuron does not fire.
+    fn decays(&self) -> &[Option<StepDecay>] {
+        &[]
     }
 
     /// Takes the `input` with a delay of 0 into the `state` of all its neurons, and leaves zeros in those sums. That comes first

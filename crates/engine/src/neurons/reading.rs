@@ -1,15 +1,15 @@
 //! The values of a block's neurons between two steps: as samples, and when somebody asks for them.
 
-use ranvier_equations::Register;
-use ranvier_model::{Network, Population, Seeds, Step};
+use ranvier_equations::{Register, StepDecay};
+use ranvier_model::{Network, NeuronId, Population, Seeds, Step};
 use ranvier_random::Purpose;
 use ranvier_simd::{Instructions, dispatch};
 use ranvier_wiring::MOST_NEURONS;
 
-use super::Neurons;
 use super::signal::Signal;
 use super::state::STRIP;
 use super::values::{self, Members};
+use super::{FLUSH_EVERY, NeuronScratch, Neurons, strips};
 use crate::sums::Sums;
 
 /// The spikes that have just arrived at a block, in parts. One count of their `sums` stands for a `quantum`.
@@ -68,7 +68,36 @@ impl Neurons {
         }
     }
 
-    /// The same for any recordable of the strip that begins at the place `first`. The `registers` are working space.
+    /// Lets `take` see such a `recordable` as the step after `now` finds it, with what has been assigned at that time. It gets
+    /// a strip of values at a time, with the place of the first.
+    pub fn show_strips(
+        &self,
+        recordable: usize,
+        now: Step,
+        NeuronScratch { shown: (values, registers), .. }: &mut NeuronScratch,
+        mut take: impl FnMut(usize, &mut [f64]),
+    ) {
+        values.resize(STRIP, 0.0);
+        let has_assignments = self.assignments.due(now).next().is_some();
+        for strip in strips(self.ids.len()) {
+            let values = &mut values[..strip.len()];
+            if has_assignments {
+                for (place, value) in strip.clone().zip(&mut *values) {
+                    *value = self.observe_assigned(recordable, place, now, Arrivals::NONE);
+                }
+            } else {
+                self.read_strip(recordable, strip.start, now, Arrivals::NONE, registers, values);
+            }
+            take(strip.start, values);
+        }
+    }
+
+    /// Such a `recordable` of one `neuron` at the end of a `step`.
+    pub fn value_of(&self, recordable: usize, neuron: NeuronId, step: Step) -> f64 {
+        self.observe(recordable, (neuron - self.ids.start) as usize, step, Arrivals::NONE, |_| None)
+    }
+
+    /// As [`Self::read_all`], for any recordable of the strip that begins at the place `first`. The `registers` are working space.
     pub(super) fn read_strip(
         &self,
         recordable: usize,
@@ -84,6 +113,12 @@ impl Neurons {
                 dispatch!(self.level, _simd => arrivals.weights::<STRIP>(receptor, first, values.len()));
             self.model.add_late_input(recordable, first, &weights, values);
         }
+    }
+
+    /// For each of the first recordables, its decay if that is all that `step` has done to it in the neurons that have not fired.
+    pub fn decays_in(&self, step: Step) -> &[Option<StepDecay>] {
+        let is_plain = !step.is_multiple_of(FLUSH_EVERY) && self.assignments.due(step - 1).next().is_none();
+        if is_plain && self.fault.is_none() { self.model.decays() } else { &[] }
     }
 
     /// Takes the samples that are due after `step`.
@@ -110,13 +145,7 @@ impl Neurons {
     ) -> Vec<f64> {
         let dynamics = &population.dynamics;
         if let Some(recordable) = dynamics.recordables().iter().position(|(known, _)| *known == name) {
-            let due = Vec::from_iter(self.assignments.due(now).rev());
-            let value = |place| {
-                self.observe(recordable, place, now, arrivals, |variable| {
-                    let mut own = due.iter().filter(|assignment| assignment.variable == variable);
-                    own.find_map(|assignment| self.assignments.value(assignment, place))
-                })
-            };
+            let value = |place| self.observe_assigned(recordable, place, now, arrivals);
             return indices.iter().map(|index| value((index - self.indices.start) as usize)).collect();
         }
         let keys = if dynamics.is_source() { self.keys.child(Purpose::Firing, 0) } else { self.keys };
@@ -134,6 +163,15 @@ impl Neurons {
             rate_hz.values().map_or(0.0, |hz| hz.at((index - self.indices.start) as usize).max(0.0))
         };
         indices.iter().map(of).collect()
+    }
+
+    /// A `recordable` of the neuron at this `place`, after the step `now` and the assignments of that time.
+    fn observe_assigned(&self, recordable: usize, place: usize, now: Step, arrivals: Arrivals) -> f64 {
+        let due = self.assignments.due(now).rev();
+        self.observe(recordable, place, now, arrivals, |variable| {
+            let mut own = due.clone().filter(|assignment| assignment.variable == variable);
+            own.find_map(|assignment| self.assignments.value(assignment, place))
+        })
     }
 
     /// A `recordable` of the neuron at this `place`, after `step`. Any of its variables may have been `assigned` since.

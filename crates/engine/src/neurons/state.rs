@@ -39,6 +39,13 @@ pub struct StateArrays {
     pub refractory: Vec<RefractoryNeuron>,
 }
 
+/// Silence would let `values` decay into subnormal numbers, which are a hundred times slower.
+pub fn flush_tiny(values: &mut [f64]) {
+    for value in values {
+        *value = if value.abs() < 1e-50 { 0.0 } else { *value };
+    }
+}
+
 impl StateArrays {
     pub fn new(neurons: usize, variables: usize) -> Self {
         // Columns that lay a multiple of 4 KiB apart would get in each other's way in the cache.
@@ -96,11 +103,8 @@ impl StateArrays {
         &mut bytemuck::cast_slice_mut(&mut self.batches)[variable * self.stride + neuron]
     }
 
-    /// Silence would let a variable decay into subnormal numbers, which are a hundred times slower.
     pub fn flush_tiny_values(&mut self) {
-        for value in bytemuck::cast_slice_mut::<_, f64>(&mut self.batches) {
-            *value = if value.abs() < 1e-50 { 0.0 } else { *value };
-        }
+        flush_tiny(bytemuck::cast_slice_mut(&mut self.batches));
         self.renew_refractory();
     }
 

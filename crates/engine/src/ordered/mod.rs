@@ -5,7 +5,7 @@
 //! with a state of its own cannot be. So it takes its steps together with the block's neurons, and is saved with them.
 //! Other threads can only help the block's own thread with the step at hand.
 
-mod drawn;
+mod parameters;
 mod pending;
 mod sizes;
 mod stdp;
@@ -15,9 +15,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use ranvier_equations::StepDecay;
 use ranvier_model::{
-    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Step, Synapse,
-    SynapseModel, WeightAssignment,
+    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Sample, Seeds, Spike, StateColumn, Step,
+    Synapse, SynapseModel, WeightAssignment,
 };
 
 use ranvier_wiring::Listing;
@@ -27,10 +28,15 @@ pub use self::sizes::{
     usual_archive_bytes_each,
 };
 use self::stdp::{Agenda, ReadVariable, StdpInput, StdpScratch};
-pub use self::stdp::{OpenTasks, SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses};
+pub use self::stdp::{
+    OpenTasks, SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses, pairing_steps,
+};
 use self::tsodyks::TsodyksInput;
+use crate::coupling::ValueHistories;
 use crate::delivery::SpikeHistory;
+use crate::neurons::SummedInput;
 use crate::sums::Sums;
+use crate::thread_pool::Threads;
 use crate::{FaultKind, StateError};
 
 /// Each method is called by one thread at a time, and those for a step exactly once and in the order of the steps.
@@ -43,6 +49,20 @@ pub trait OrderedInput: Send {
 
     /// Adds the same to the `sums`, but for what is assigned before that step, and leaves its state as it was.
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch);
+
+    /// Whether its synapses all run statements before each step, and when.
+    fn step_pass(&self) -> Option<StepPass> {
+        None
+    }
+
+    /// Takes that pass before a `step`. It may `read` the variables of the block's neurons, which have begun that step.
+    fn take_step_pass(&mut self, _step: Step, _read: &ReadVariable, _scratch: &mut OrderedScratch) {}
+
+    /// Shows `visit` the sums that the pass has left for those neurons.
+    fn summed(&self, _visit: &mut dyn FnMut(SummedInput)) {}
+
+    /// Takes the `seeds` of the run, for what it draws as time passes.
+    fn seed(&mut self, _seeds: Seeds) {}
 
     /// Forgets all that [`load`](Self::load) does not replace, and takes its assignments anew from the `network`.
     fn clear(&mut self, network: &Network);
@@ -57,8 +77,15 @@ pub trait OrderedInput: Send {
     }
 
     /// Takes in the postsynaptic spikes: those that the block's neurons have fired in `step`. It may `read` their variables,
-    /// and is shown those of time 0 as the step 0.
-    fn follow(&mut self, _step: Step, _fired: &[Spike], _read: &ReadVariable, _scratch: &mut OrderedScratch) {
+    /// and is shown those of time 0 as the step 0. Some variables have only taken their `decays` in the neurons that have not fired.
+    fn follow(
+        &mut self,
+        _step: Step,
+        _fired: &[Spike],
+        _read: &ReadVariable,
+        _decays: &[Option<StepDecay>],
+        _scratch: &mut OrderedScratch,
+    ) {
     }
 
     /// Drops the postsynaptic spikes that it no longer needs. It is called when all blocks have reached the
@@ -73,8 +100,16 @@ pub trait OrderedInput: Send {
     /// Shows it where those synapses find their sources from now on.
     fn read_sources_from(&mut self, _traces: &Arc<SourceTraces>) {}
 
+    /// For each of its projections that reads its sources' variables in every step, the index and those sources.
+    fn value_sources(&self) -> Vec<(usize, Vec<NeuronId>)> {
+        Vec::new()
+    }
+
+    /// Shows it where it finds those variables from now on.
+    fn read_values_from(&mut self, _values: &ValueHistories) {}
+
     /// Its state for some of the block's `neurons`, which is saved beside theirs.
-    fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn>;
+    fn save(&mut self, neurons: &Range<NeuronId>, threads: Threads) -> Vec<StateColumn>;
 
     /// Gives up the memory that [`save`](Self::save) keeps for its next copy.
     fn free_saved(&mut self) {}
@@ -100,6 +135,15 @@ pub trait OrderedInput: Send {
     }
 }
 
+/// Whether the pass before a step comes before [`OrderedInput::add`] for that step, or after it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum StepPass {
+    /// Those spikes arrive at the end of the step.
+    BeforeSpikes,
+    /// They have arrived by its beginning.
+    AfterSpikes,
+}
+
 /// A thread's working space.
 #[derive(Default)]
 pub struct OrderedScratch(Option<Box<(StdpScratch, Agenda)>>);
@@ -122,7 +166,7 @@ impl OrderedScratch {
 }
 
 /// Sorts the projections onto one population that [have state](ranvier_model::Projection::has_state) into inputs. Those that learn
-/// share one if they need the same of their targets.
+/// share one if they need the same of their targets. Those with a pass before each step share one only if they have one number.
 pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
     let needs = |index: usize| {
         let projection = &network.projections[index];
@@ -133,7 +177,8 @@ pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> V
                     &it.compiled.target_variables,
                     &it.compiled.post_update,
                     &it.compiled.post_event,
-                    it.definition.is_lazy,
+                    (it.definition.is_lazy, it.pairing_ms.is_some()),
+                    projection.has_step_pass().then_some(projection.number),
                 )
             })
         })

@@ -7,11 +7,11 @@ use ranvier_equations::SharedForm;
 use ranvier_model::{
     Network, NeuronId, Projection, Step, SynapseEquations, SynapseVariable, last_spike_ages,
 };
-use ranvier_wiring::SynapseTable;
+use ranvier_wiring::{SLICE_LANES, SynapseTable, TargetOrder};
 
 use super::stdp::{
     EventValues, FEW_EVENTS, Numbering, SWEEP_INTERVAL_MS, SWEEPS_A_CATCH_UP, SourceTraces, StdpInput,
-    TargetVariables, awaited_ms,
+    TargetVariables, awaited_ms, lifetime_ms,
 };
 use super::tsodyks::TsodyksInput;
 
@@ -57,13 +57,46 @@ pub fn bytes(
         None => TsodyksInput::BYTES as f64,
     };
     let programs = projection.synapse_equations().map_or(0.0, |_| PROGRAM_BYTES);
-    SynapseTable::bytes(synapses, ends, has_one_delay) + synapses * bytes_each + programs
+    // A pass that reads the sources has the entry of each synapse's, and perhaps its delay.
+    let reading = match (projection.source_variables.is_empty(), has_one_delay) {
+        (true, _) => 0.0,
+        (false, true) => 4.0,
+        (false, false) => 6.0,
+    };
+    SynapseTable::bytes(synapses, ends, has_one_delay)
+        + synapses * (bytes_each + reading)
+        + programs
+        + pass_bytes(network, projection, synapses, ends[1], bytes_each)
+}
+
+/// What the passes of a `projection` add, for so many `synapses` with values of so many `bytes_each` onto so many `targets`.
+fn pass_bytes(
+    network: &Network,
+    projection: &Projection,
+    synapses: f64,
+    targets: f64,
+    bytes_each: f64,
+) -> f64 {
+    let passes =
+        projection.stdp().map(|it| it.passes()).into_iter().flat_map(|it| it.step.iter().chain(&it.periodic));
+    let sweeps = passes.flat_map(|it| it.at_start.iter().chain(&it.sweeps)).count() as f64;
+    // Most sweeps add up one sum for each target.
+    let of_sweeps = sweeps * (PROGRAM_BYTES / 2.0 + targets * size_of::<f64>() as f64);
+    if !projection.has_frequent_passes(network.dt_ms) {
+        return of_sweeps;
+    }
+    // The empty slots of all slices add up to at most those of one slice.
+    let (order_bytes, empty) = (
+        TargetOrder::bytes_each(projection.synapse_equations().is_some()) as f64,
+        SLICE_LANES as f64 * synapses / targets.max(1.0),
+    );
+    of_sweeps + (synapses + targets) * order_bytes + empty * (order_bytes + bytes_each)
 }
 
 /// What the probes of a `projection` onto a `block` take to find their synapses, if those lie apart.
 pub fn probe_bytes(network: &Network, projection: &Projection, block: &Range<NeuronId>) -> f64 {
     let records = projection.stdp().into_iter().flat_map(|stdp| &stdp.records);
-    let scattered = records.filter(|record| !record.targets.is_contiguous());
+    let scattered = records.filter(|record| !record.is_at_spikes && !record.targets.is_contiguous());
     scattered.fold(0.0, |sum, it| sum + it.synapses(network, projection, block))
         * size_of::<Range<usize>>() as f64
 }
@@ -88,9 +121,9 @@ pub fn archive_bytes<'a>(
         };
         let events_a_spike =
             if compiled.post_event.is_some() { EVENT_MS_A_SPIKE / network.dt_ms } else { 1.0 };
-        let events =
-            (spikes_a_step * events_a_spike).min(1.0) * f64::from(2 * SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS
-                / network.dt_ms;
+        let interval_ms = f64::from(SWEEPS_A_CATCH_UP) * SWEEP_INTERVAL_MS;
+        let kept_ms = interval_ms + lifetime_ms(projection).map_or(interval_ms, |it| it + awaited_ms);
+        let events = (spikes_a_step * events_a_spike).min(1.0) * kept_ms / network.dt_ms;
         let noted = compiled.shared.as_ref().map_or(0, |it| 1 + 2 * it.target.variables.len());
         let numbers = (compiled.target_variables.len() + noted) as f64;
         events * (StdpInput::FURTHER_SPIKE_BYTES + 12.0 * numbers)
@@ -116,18 +149,22 @@ fn recent_bytes(network: &Network, projection: &Projection) -> f64 {
 pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
     let (mut awaited, mut ages) = (vec![0.0; network.populations.len()], BTreeMap::new());
     for projection in &network.projections {
-        let (Some(stdp), source) = (projection.trace_rule(), projection.source) else { continue };
+        let (Some(lifetime_ms), source) = (lifetime_ms(projection), projection.source) else { continue };
         let ages = ages.entry(source).or_insert_with(|| last_spike_ages(network, source, end));
         let sources =
             rows(indegree(network, projection), network.ends(projection).sources.view.size().into());
-        awaited[projection.target] += awaited_ms(stdp, sources.max(0.0), ages);
+        awaited[projection.target] += awaited_ms(lifetime_ms, sources.max(0.0), ages);
     }
     awaited
 }
 
-/// About how much the ordered inputs add to a checkpoint, for each neuron of each population, beside the [`TracedSources`].
+/// About how much the ordered inputs and the values in flight add to a checkpoint, for each neuron of each population, beside the [`TracedSources`].
 pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
     let mut bytes = plastic_indegrees(network, |_| StdpInput::SAVED_TARGET_BYTES as f64);
+    for variable in network.source_variables().into_iter().filter(|it| it.memory_steps > 0) {
+        // The values in flight, and the place and the length of each neuron's list.
+        bytes[variable.population] += f64::from(variable.memory_steps + 1) * size_of::<f64>() as f64;
+    }
     for list in network.projections.iter().filter(|projection| projection.is_set_list()) {
         // A weight for each synapse, and the place and the length of each target's list.
         bytes[list.target] += (indegree(network, list) + 1.0) * size_of::<f64>() as f64;

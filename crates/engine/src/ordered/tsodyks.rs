@@ -7,13 +7,14 @@ use ranvier_model::{
 };
 use ranvier_wiring::{Listing, SynapseTable};
 
-use super::drawn::draw_parameter;
+use super::parameters::SynapseValues;
 use super::pending::PendingEvents;
 use super::{OrderedInput, OrderedScratch, RecentSpikes};
 use crate::StateError;
 use crate::columns::ColumnNames;
 use crate::short_term::ResourceColumns;
 use crate::sums::Sums;
+use crate::thread_pool::Threads;
 
 pub struct TsodyksInput {
     names: ColumnNames,
@@ -39,10 +40,14 @@ impl TsodyksInput {
         let (network, table) = (listing.network, SynapseTable::new(listing, 1, (f64::MIN, f64::MAX))?);
         let (projection, len) = (&network.projections[listing.index], table.records.len());
         let (mut params, mut resources) = (Vec::with_capacity(len), ResourceColumns::with_capacity(len));
-        let mut numbers = 0..;
+        let (mut numbers, mut values) = (0.., SynapseValues::new(listing)?);
         let columns = distributions
-            .map(|name, value| draw_parameter(listing, &table, numbers.next().unwrap_or(0), name, value));
-        for own in (0..len).map(|synapse| columns.map(|_, column| column[synapse])) {
+            .map(|name, value| values.take_parameter(&table, numbers.next().unwrap_or(0), name, value));
+        for synapse in 0..len {
+            let own = columns.map(|_, column| column[synapse]);
+            if own.x + own.y > 1.0 && ["x", "y"].iter().all(|name| projection.column(name).is_some()) {
+                return Err(values.refusal(&table, synapse, "x and y add up to more than 1"));
+            }
             params.push([own.u_increment, own.tau_rec_ms, own.tau_fac_ms, own.tau_psc_ms]);
             resources.add_initial(&SpikeFactor::Tsodyks(own), 1);
         }
@@ -154,7 +159,7 @@ impl OrderedInput for TsodyksInput {
         self.table.free_saved();
     }
 
-    fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
+    fn save(&mut self, neurons: &Range<NeuronId>, _: Threads) -> Vec<StateColumn> {
         let places = self.table.places_of(neurons);
         let columns = ResourceColumns::NAMES.iter().zip(&self.resources.values);
         let columns = columns.map(|(name, values)| {

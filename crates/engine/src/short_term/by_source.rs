@@ -11,7 +11,7 @@ use ranvier_model::{
 };
 
 use super::resources::ResourceColumns;
-use crate::StateError;
+use crate::{FaultKind, StateError};
 
 /// Lists by neuron: the steps of its spikes in flight, and for each of those its factor in each slot.
 const STEPS_IN_FLIGHT: &str = "in_flight.step";
@@ -22,6 +22,8 @@ pub struct SourceFactors {
     ids: Range<NeuronId>,
     /// For each slot of the payloads, its formula and the resources of each neuron.
     slots: Vec<(SpikeFactor, ResourceColumns)>,
+    /// The names of the population's recordables, if any slot holds one of those.
+    recordables: Vec<String>,
     /// The payloads of recent spikes, by step. The slots of a spike are adjacent and in order, and a neuron has one set
     /// of them for a step, however often it fired in that.
     in_flight: VecDeque<Payload>,
@@ -38,7 +40,10 @@ impl SourceFactors {
             resources.add_initial(factor, ids.len());
             (*factor, resources)
         };
+        let has_variables = factors.iter().any(|it| matches!(it, SpikeFactor::Variable { .. }));
+        let recordables = || network.populations[population].dynamics.recordables().into_iter();
         (!factors.is_empty()).then(|| Self {
+            recordables: recordables().take_while(|_| has_variables).map(|it| it.0.to_owned()).collect(),
             ids: ids.clone(),
             slots: factors.iter().map(initial).collect(),
             in_flight: VecDeque::new(),
@@ -57,19 +62,40 @@ impl SourceFactors {
         if slots == 0 { 0 } else { slots * size_of::<f64>() + size_of::<Step>() }
     }
 
-    /// Appends the `payloads` of what the neurons have `fired` in `step`, which is in order.
-    pub fn follow(&mut self, step: Step, fired: &[Spike], payloads: &mut Vec<Payload>) {
+    /// Appends the `payloads` of what the neurons have `fired` in `step`, which is in order. It can `read` a recordable of a neuron.
+    /// One that is not finite is given as 0, and the first of those is returned.
+    pub fn follow(
+        &mut self,
+        step: Step,
+        fired: &[Spike],
+        read: impl Fn(usize, NeuronId) -> f64,
+        payloads: &mut Vec<Payload>,
+    ) -> Option<(Step, NeuronId, FaultKind)> {
+        let mut fault = None;
         while self.in_flight.pop_front_if(|oldest| oldest.spike.step + self.memory_steps <= step).is_some() {}
         // Nothing tells apart the spikes of one neuron in one step, so each carries the mean of their factors.
         for repeats in fired.chunk_by(PartialEq::eq) {
             for ((factor, resources), slot) in self.slots.iter_mut().zip(0..) {
-                let place = (repeats[0].neuron - self.ids.start) as usize;
-                let sum: f64 = repeats.iter().map(|_| resources.spike(place, factor, step, self.dt_ms)).sum();
-                let payload = Payload { spike: repeats[0], slot, factor: sum / repeats.len() as f64 };
+                let (spike, place) = (repeats[0], (repeats[0].neuron - self.ids.start) as usize);
+                let factor = if let SpikeFactor::Variable { recordable } = *factor {
+                    let value = read(recordable, spike.neuron);
+                    if !value.is_finite() {
+                        let kind =
+                            FaultKind::NotFinite { variable: self.recordables[recordable].clone(), value };
+                        fault.get_or_insert((step, spike.neuron, kind));
+                    }
+                    if value.is_finite() { value } else { 0.0 }
+                } else {
+                    let sum: f64 =
+                        repeats.iter().map(|_| resources.spike(place, factor, step, self.dt_ms)).sum();
+                    sum / repeats.len() as f64
+                };
+                let payload = Payload { spike, slot, factor };
                 self.in_flight.push_back(payload);
                 payloads.push(payload);
             }
         }
+        fault
     }
 
     /// The payloads of the spikes that may still be on their way.

@@ -30,7 +30,7 @@ impl ResourceColumns {
     pub fn add_initial(&mut self, factor: &SpikeFactor, count: usize) {
         let initial = match *factor {
             SpikeFactor::Tsodyks(Tsodyks { x, y, u, .. }) => [x, y, u, 0.0],
-            SpikeFactor::Nmda(_) => [0.0; 4],
+            SpikeFactor::Nmda(_) | SpikeFactor::Variable { .. } => [0.0; 4],
         };
         self.values
             .iter_mut()
@@ -50,6 +50,7 @@ impl ResourceColumns {
             }
             SpikeFactor::Tsodyks(params) => own.tsodyks2(params, interval_ms).max(0.0),
             SpikeFactor::Nmda(gating) => own.nmda(gating, interval_ms),
+            SpikeFactor::Variable { .. } => unreachable!("it is read from its neuron"),
         };
         (*x, *y, *u, *last_spike) = (own.x, own.y, own.u, step.into());
         value.min(SpikeFactor::GREATEST)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
+use proptest::test_runner::TestCaseResult;
 use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
 use ranvier_model::{
     Answer, Continuation, Edit, Edited, Editor, GivenValue, ListColumns, Model, ModelError, Network, Query,
@@ -12,7 +13,7 @@ use serde_json::{Value as Json, json};
 
 use crate::edits::Dice;
 use crate::ensemble::{Member, Origin, Record, assert_same_spikes, run_alone};
-use crate::invariance::split;
+use crate::invariance::{Split, split};
 use crate::{meters, network, with};
 
 fn sole(network: &Network) -> [Member; 1] {
@@ -53,22 +54,101 @@ fn for_another_run(model: &Model) -> Arc<Network> {
     network(tree)
 }
 
+fn record_currents(model: &Model, seed: u64) -> TestCaseResult {
+    let plain = model.check().unwrap();
+    let mut recorded = serde_json::to_value(model).unwrap();
+    for (index, population) in plain.populations.iter().enumerate() {
+        let dynamics = &population.dynamics;
+        for (name, _) in
+            dynamics.recordables().into_iter().filter(|(name, _)| dynamics.takes_input_late(name))
+        {
+            recorded["populations"][index]["record"][name] = json!({"neurons": 3});
+        }
+    }
+    let [plain, recorded] =
+        [Arc::new(plain), network(recorded)].map(|network| run_alone(&network, seed, 300));
+    assert_same_spikes(&recorded.spikes, &plain.spikes, "recorded");
+    prop_assert!(recorded.state_bytes() == plain.state_bytes());
+    Ok(())
+}
+
+fn edit_in_place(model: &Model, seed: u64, splits: &[Split; 2]) -> TestCaseResult {
+    let (folder, mut dice, seeds) = (tempfile::tempdir().unwrap(), Dice::new(seed), Seeds { seed, trial: 1 });
+    let model = dice.extend(model, folder.path());
+    let mut network = Arc::new(model.check().unwrap());
+    prop_assume!(ranvier_engine::check(&network).is_ok());
+    let mut editor = Editor::new(model.clone(), Network::clone(&network));
+    let mut members = splits[0].of(&network);
+    let (mut living, mut reference) =
+        (Record::default().restarted(&network, seeds, &members), Record::default());
+    for _ in 0..6 {
+        let now = living.step;
+        let may_follow = |it: &Model| it.may_continue(&editor.model(), Continuation::Fork).is_ok();
+        let mut earlier = editor.model();
+        let inherited = earlier.take_inputs_before(now).unwrap();
+        if let Some(revised) = dice.revise(&earlier).map(|it| it.with_inputs(&inherited)).filter(may_follow) {
+            let network = Arc::new(revised.check().unwrap());
+            editor = Editor::new(revised, Network::clone(&network));
+            living = living.restarted(&network, seeds, &members);
+        }
+        for _ in 0..dice.below(8) {
+            let edit = dice.edit(editor.network(), now, |query| living.read(query));
+            // Without its ranges an edit of a list is what numerics 8 stored.
+            let edit = if dice.one_in(4) {
+                edit
+            } else {
+                with_ranges(&editor, edit, now, |query| living.read(query))
+            };
+            let edit = Edit::from_bytes(&edit.to_bytes()).unwrap();
+            match editor.apply(&edit, now) {
+                Ok(Edited::InPlace(change)) => {
+                    living.engines.iter_mut().for_each(|(engine, _)| engine.edit(&change).unwrap());
+                }
+                Ok(Edited::Anew(other)) if ranvier_engine::check(other.network()).is_ok() => {
+                    editor = *other;
+                    members = splits[dice.below(2)].of(&network);
+                    living = living.restarted(&Arc::new(editor.network().clone()), seeds, &members);
+                }
+                // No engine takes that model, however it came about.
+                Ok(Edited::Anew(_)) => {}
+                Err(error) => expect_refusal(&error),
+            }
+        }
+        editor.forget_before(now);
+        network = Arc::new(editor.model().check().unwrap());
+        prop_assert!(*network == *editor.network(), "the editor's network is not that of its model");
+
+        let mut probed = reference.saved().restarted(&network, seeds, &sole(&network));
+        for query in Vec::from_iter((0..6).map(|_| dice.query(&network))) {
+            let [seen, expected] =
+                [&mut living, &mut probed].map(|record| format!("{:?}", record.read(&query)));
+            prop_assert!(seen == expected, "{query:?} at {now}");
+        }
+        let until = now + 1 + dice.below(200) as Step;
+        living = living.advanced(&network, &members, until);
+        reference = reference.continued(&network, seeds, &sole(&network), until);
+        living.assert_same(&reference, &format!("through step {until}"));
+    }
+
+    // Another trial on the same build, of the network as it has become or as it was.
+    network =
+        if dice.one_in(2) { Arc::new(model.check().unwrap()) } else { for_another_run(&editor.model()) };
+    members.iter_mut().for_each(|member| member.origin = Origin::RolledBack);
+    let (seeds, engines) = (Seeds { seed, trial: 2 }, living.engines);
+    let again = Record { engines, ..Record::default() }.continued(&network, seeds, &members, reference.step);
+    again.assert_same(
+        &Record::default().continued(&network, seeds, &sole(&network), reference.step),
+        "another trial",
+    );
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 2, ..ProptestConfig::default() })]
 
     #[test]
     fn recording_currents_changes_no_spike_and_no_state(model in arbitrary::plastic_model(), seed: u64) {
-        let plain = model.check().unwrap();
-        let mut recorded = serde_json::to_value(&model).unwrap();
-        for (index, population) in plain.populations.iter().enumerate() {
-            let dynamics = &population.dynamics;
-            for (name, _) in dynamics.recordables().into_iter().filter(|(name, _)| dynamics.takes_input_late(name)) {
-                recorded["populations"][index]["record"][name] = json!({"neurons": 3});
-            }
-        }
-        let [plain, recorded] = [Arc::new(plain), network(recorded)].map(|network| run_alone(&network, seed, 300));
-        assert_same_spikes(&recorded.spikes, &plain.spikes, "recorded");
-        prop_assert!(recorded.state_bytes() == plain.state_bytes());
+        record_currents(&model, seed)?;
     }
 
     /// The reference knows only the edited model file, the saved state and the spikes in flight, and is never read.
@@ -78,63 +158,7 @@ proptest! {
         seed: u64,
         splits in [split(), split()],
     ) {
-        let (folder, mut dice, seeds) = (tempfile::tempdir().unwrap(), Dice::new(seed), Seeds { seed, trial: 1 });
-        let model = dice.extend(&model, folder.path());
-        let mut network = Arc::new(model.check().unwrap());
-        prop_assume!(ranvier_engine::check(&network).is_ok());
-        let mut editor = Editor::new(model.clone(), Network::clone(&network));
-        let mut members = splits[0].of(&network);
-        let (mut living, mut reference) = (Record::default().restarted(&network, seeds, &members), Record::default());
-        for _ in 0..6 {
-            let now = living.step;
-            let may_follow = |it: &Model| it.may_continue(&editor.model(), Continuation::Fork).is_ok();
-            let mut earlier = editor.model();
-            let inherited = earlier.take_inputs_before(now).unwrap();
-            if let Some(revised) = dice.revise(&earlier).map(|it| it.with_inputs(&inherited)).filter(may_follow) {
-                let network = Arc::new(revised.check().unwrap());
-                editor = Editor::new(revised, Network::clone(&network));
-                living = living.restarted(&network, seeds, &members);
-            }
-            for _ in 0..dice.below(8) {
-                let edit = dice.edit(editor.network(), now, |query| living.read(query));
-                // Without its ranges an edit of a list is what numerics 8 stored.
-                let edit = if dice.one_in(4) { edit } else { with_ranges(&editor, edit, now, |query| living.read(query)) };
-                let edit = Edit::from_bytes(&edit.to_bytes()).unwrap();
-                match editor.apply(&edit, now) {
-                    Ok(Edited::InPlace(change)) => {
-                        living.engines.iter_mut().for_each(|(engine, _)| engine.edit(&change).unwrap());
-                    }
-                    Ok(Edited::Anew(other)) if ranvier_engine::check(other.network()).is_ok() => {
-                        editor = *other;
-                        members = splits[dice.below(2)].of(&network);
-                        living = living.restarted(&Arc::new(editor.network().clone()), seeds, &members);
-                    }
-                    // No engine takes that model, however it came about.
-                    Ok(Edited::Anew(_)) => {}
-                    Err(error) => expect_refusal(&error),
-                }
-            }
-            editor.forget_before(now);
-            network = Arc::new(editor.model().check().unwrap());
-            prop_assert!(*network == *editor.network(), "the editor's network is not that of its model");
-
-            let mut probed = reference.saved().restarted(&network, seeds, &sole(&network));
-            for query in Vec::from_iter((0..6).map(|_| dice.query(&network))) {
-                let [seen, expected] = [&mut living, &mut probed].map(|record| format!("{:?}", record.read(&query)));
-                prop_assert!(seen == expected, "{query:?} at {now}");
-            }
-            let until = now + 1 + dice.below(200) as Step;
-            living = living.advanced(&network, &members, until);
-            reference = reference.continued(&network, seeds, &sole(&network), until);
-            living.assert_same(&reference, &format!("through step {until}"));
-        }
-
-        // Another trial on the same build, of the network as it has become or as it was.
-        network = if dice.one_in(2) { Arc::new(model.check().unwrap()) } else { for_another_run(&editor.model()) };
-        members.iter_mut().for_each(|member| member.origin = Origin::RolledBack);
-        let (seeds, engines) = (Seeds { seed, trial: 2 }, living.engines);
-        let again = Record { engines, ..Record::default() }.continued(&network, seeds, &members, reference.step);
-        again.assert_same(&Record::default().continued(&network, seeds, &sole(&network), reference.step), "another trial");
+        edit_in_place(&model, seed, &splits)?;
     }
 }
 
@@ -414,4 +438,24 @@ fn an_invalid_value_is_a_fault_of_the_engine_that_takes_it_over() {
     let mut second = first.saved().restarted(&network, 1, &sole(&network));
     let [expected, seen] = [&mut first, &mut second].map(|it| it.engines[0].0.settle().unwrap_err());
     assert_eq!((seen.step, seen.to_string()), (21, expected.to_string()));
+}
+
+proptest! {
+    // A pass in each step makes a case about ten times as long.
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn recording_currents_changes_no_pass(model in arbitrary::clocked_model(), seed: u64) {
+        record_currents(&model, seed)?;
+    }
+
+    #[test]
+    fn an_edit_in_place_gives_the_same_passes(model in arbitrary::clocked_model(), seed: u64, splits in [split(), split()]) {
+        edit_in_place(&model, seed, &splits)?;
+    }
+
+    #[test]
+    fn an_edit_in_place_gives_the_same_coupling(model in arbitrary::coupled_model(), seed: u64, splits in [split(), split()]) {
+        edit_in_place(&model, seed, &splits)?;
+    }
 }

@@ -70,18 +70,36 @@ impl Dice {
             let (weight, delay_ms) =
                 (self.one_in(2).then_some(&weights[..]), self.one_in(2).then_some(&delays_ms[..]));
             let file = folder.join(format!("{nth}.parquet"));
-            ListColumns { source: &source, target: &target, weight, delay_ms }.write(&file).unwrap();
-            let synapses = [
-                json!({}),
-                json!({"weight": {"uniform": {"min": 0, "max": scale}}}),
-                json!({"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.7}}),
-                json!({"synapse_model": "tsodyks2_synapse"}),
-                json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 2.0 * scale}}),
+            let learning = json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 2.0 * scale}});
+            // Each kind of synapses has the names of the further columns that its list gets.
+            let kinds: [(_, &[&str]); _] = [
+                (json!({}), &[]),
+                (json!({"weight": {"uniform": {"min": 0, "max": scale}}}), &[]),
+                (json!({"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.7}}), &[]),
+                (json!({"synapse_model": "tsodyks2_synapse"}), &[]),
+                (learning.clone(), &[]),
+                (json!({"synapse_model": "tsodyks_synapse"}), &["U", "tau_fac", "x"]),
+                (learning, &["Kplus", "lambda"]),
+                (
+                    json!({"synapse_model": "tagged", "weight": {"uniform": {"min": 0, "max": scale}}}),
+                    &["U", "x"],
+                ),
             ];
+            let (synapses, names) = self.pick(&kinds).unwrap();
+            let values = Vec::from_iter(
+                names.iter().map(|_| Vec::from_iter(source.iter().map(|_| self.between(0.0, 0.9)))),
+            );
+            let values = Vec::from_iter(names.iter().copied().zip(values.iter().map(Vec::as_slice)));
+            ListColumns { source: &source, target: &target, weight, delay_ms }
+                .write_with_values(&values, &file)
+                .unwrap();
             let list = json!({"source": sources.name, "target": targets.name, "rule": {"list": file},
                 "weight": scale, "delay": 1});
-            tree["projections"].as_array_mut().unwrap().push(with(list, self.pick(&synapses).unwrap()));
+            tree["projections"].as_array_mut().unwrap().push(with(list, synapses));
         }
+        tree["synapse_models"]["tagged"] = json!({"equations": "w : 1; dx/dt = (1 - x)/(9*ms) : 1",
+            "weights": {"min": 0, "max": 60}, "params": {"U": 0.5},
+            "on_pre": "weight = w*clip(x, 0, 1); x -= U*x", "on_post": "w += U*x/9"});
         // Such synapses are built with the parameters of their target.
         tree["synapse_models"]["reading"] = json!({"equations": "w : 1", "weights": {"min": 0, "max": 1},
             "on_pre": "w += sin(I_e_post/pA + V_th_post/mV + E_L_post/mV + C_m_post/pF)/9"});
@@ -241,11 +259,9 @@ impl Dice {
                 }
             }
             _ => {
-                let Answer::Weights(mut list) = read(&Query::Weights(synapses.clone())) else {
-                    unreachable!()
-                };
-                list.iter_mut().for_each(|(_, synapse)| synapse.weight *= self.between(0.3, 1.0));
-                Edit::ListWeights { synapses, list }
+                let Answer::Weights(list) = read(&Query::Weights(synapses.clone())) else { unreachable!() };
+                let weights = list.iter().map(|(_, it)| it.weight * self.between(0.3, 1.0)).collect();
+                Edit::ArrayWeights { synapses, counts: network.count_synapses(&list), weights }
             }
         }
     }

@@ -10,6 +10,8 @@ use ranvier_model::{
     Territory,
 };
 
+use crate::value_post::ValuePost;
+
 /// One engine's neurons, and its habits.
 #[derive(Clone, Debug)]
 pub struct Member {
@@ -44,7 +46,7 @@ impl Member {
 
     fn subscription_to(&self, sender: &Self, network: &Network) -> Option<Subscription> {
         let [own, theirs] = [self, sender].map(|member| Territory::new(network, member.owned.clone()));
-        own.subscription_to(network, &theirs, network.projections.iter())
+        own.subscription_to(network, &theirs, network.projections.iter().filter(|it| !it.ignores_spikes()))
     }
 }
 
@@ -107,7 +109,9 @@ impl Record {
                     .flat_map(|it| it.neurons.iter().map(|neurons| (neurons.clone(), it.slack)));
                 let mut far_sources: Vec<_> = far.collect();
                 far_sources.sort_by_key(|(neurons, _)| neurons.start);
-                let config = &Config { far_sources, ..config.clone() };
+                // That makes idle threads sleep at once, which must change nothing.
+                let cores_stay_awake = config.threads.is_multiple_of(3);
+                let config = &Config { far_sources, cores_stay_awake, ..config.clone() };
                 let (mut engine, kept) = match earlier.next().filter(|_| *origin != Origin::Built) {
                     None => (
                         CpuEngine::build(Arc::clone(network), seeds, owned, config, self.step).unwrap(),
@@ -165,10 +169,13 @@ impl Record {
     pub fn advanced(mut self, network: &Network, members: &[Member], until: Step) -> Self {
         let hearings = hearings(network, members);
         let mut engines = Vec::from_iter(self.engines.drain(..).map(|(engine, _)| engine));
+        let mut values = ValuePost::new(network, members, &engines);
         while engines.iter().any(|engine| engine.step() < until) {
-            (0..members.len()).for_each(|at| {
-                self.spikes.extend(turn(network, members, &hearings, &mut engines, at, until))
-            });
+            for at in 0..members.len() {
+                let (before, until) = (engines[at].step(), until.min(values.deliver(at, &mut engines)));
+                self.spikes.extend(turn(network, members, &hearings, &mut engines, at, until));
+                values.send(at, &engines, |_| before + 1);
+            }
         }
 
         self.step = until;
@@ -194,15 +201,19 @@ impl Record {
         self
     }
 
-    /// All the state, column by column, so that it does not show how the neurons were cut into blocks.
     pub fn state_bytes(&self) -> Vec<u8> {
+        self.state_columns().into_values().flatten().collect()
+    }
+
+    /// All the state, column by column, so that it does not show how the neurons were cut into blocks.
+    fn state_columns(&self) -> BTreeMap<&str, Vec<u8>> {
         let mut columns = BTreeMap::<&str, Vec<u8>>::new();
         // Which sources have their last spikes saved depends on the other neurons of a block.
         let is_own = |column: &&StateColumn| !column.is_common();
         for column in self.states.iter().flat_map(|states| &states.columns).filter(is_own) {
             columns.entry(&column.name).or_default().extend(&column.values);
         }
-        columns.into_values().flatten().collect()
+        columns
     }
 
     #[track_caller]
@@ -210,7 +221,17 @@ impl Record {
         assert_same_spikes(&self.spikes, &other.spikes, what);
         assert!(self.samples == other.samples, "{what}: the voltages differ");
         assert!(self.other_samples == other.other_samples, "{what}: other variables differ");
-        assert!(self.state_bytes() == other.state_bytes(), "{what}: the last states differ");
+        self.assert_same_state(other, what);
+    }
+
+    #[track_caller]
+    pub fn assert_same_state(&self, other: &Self, what: &str) {
+        if self.state_bytes() != other.state_bytes() {
+            let [ours, theirs] = [self, other].map(Self::state_columns);
+            let name = ours.keys().chain(theirs.keys()).find(|&it| ours.get(it) != theirs.get(it)).unwrap();
+            let [ours, theirs] = [&ours, &theirs].map(|it| it.get(name).map(|it| &it[..it.len().min(64)]));
+            panic!("{what}: the last states differ in {name}, which begins with {ours:?} and {theirs:?}");
+        }
         assert_eq!(self.synapses, other.synapses, "{what}: the synapses counted");
     }
 }

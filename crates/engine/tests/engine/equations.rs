@@ -44,15 +44,24 @@ fn each_model_of_the_library_has_the_bits_of_this_version_with_any_instructions(
         if matches!(&**model, "iaf_bw_2001" | "glif_cond") {
             drive["receptor"] = json!(1);
         }
-        let network = network(
-            json!({"populations": [{"name": "all", "size": 333, "model": model, "params": params, "poisson": [drive]}]}),
-        );
+        let mut population =
+            json!({"name": "all", "size": 333, "model": model, "params": params, "poisson": [drive]});
+        let is_rate_unit = model.ends_with("_rate_ipn");
+        if is_rate_unit {
+            (population["poisson"], population["currents"]) = (json!([]), json!([{"amplitude": 0.7}]));
+        }
+        let network = network(json!({"populations": [population]}));
         let runs = INSTRUCTIONS.map(|instructions| {
             let member = Member::sole(&network, Config { instructions, ..Config::default() });
             Record::default().continued(&network, 1, &[member], 400)
         });
         runs.iter().for_each(|run| run.assert_same(&runs[0], model));
-        assert!(runs[0].spikes.len() > 30, "{model} is too quiet");
+        if is_rate_unit || model == "wilson_cowan" {
+            let rates = &runs[0].states[0].column("rate").unwrap().values;
+            assert!(rates[..8] != rates[8..16], "{model} stands still");
+        } else {
+            assert!(runs[0].spikes.len() > 30, "{model} is too quiet");
+        }
         let state = (0..).zip(runs[0].state_bytes()).map(|(at, byte)| Digest::of(&[at, byte.into()]));
         format!(
             "{model:28} {:6} {}\n",

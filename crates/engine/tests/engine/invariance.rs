@@ -73,7 +73,8 @@ fn leave_room_for_half(network: &Network, member: &mut Member) {
     member.config.memory_bytes = rooms.into_iter().find(|&room| share_with(room) > 0.4).unwrap_or(u64::MAX);
 }
 
-/// Stops at each of `stops`, and resumes under the next split.
+/// Stops after each of the `legs`, and resumes under the next split. At the end the state passes through the first split without a
+/// step, as it does when an engine cuts a block just before a save.
 pub fn run_in_legs(
     network: &Arc<Network>,
     seeds: impl Into<Seeds>,
@@ -87,7 +88,10 @@ pub fn run_in_legs(
     let leg = |record: Record, ((_, split), stop): (&(Index, Split), Step)| {
         record.continued(network, seeds, &split.of(network), stop)
     };
-    legs.iter().zip(stops).fold(Record::default(), leg)
+    let record = legs.iter().zip(stops).fold(Record::default(), leg);
+    let passed_on = record.saved().continued(network, seeds, &legs[0].1.of(network), steps);
+    passed_on.assert_same_state(&record, "without a step");
+    record
 }
 
 proptest! {

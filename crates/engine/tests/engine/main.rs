@@ -2,6 +2,8 @@
 
 mod adapting;
 mod by_neuron;
+mod coupling;
+mod decaying;
 mod delivery;
 mod editing;
 mod edits;
@@ -12,6 +14,7 @@ mod golden;
 mod invariance;
 mod laws;
 mod parts;
+mod passes;
 mod plasticity;
 mod poisson;
 mod reference;
@@ -23,6 +26,7 @@ mod specimen;
 mod statistics;
 mod stimulus;
 mod trials;
+mod value_post;
 mod values;
 mod zero_delay;
 

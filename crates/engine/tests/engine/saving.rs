@@ -187,3 +187,37 @@ fn a_projections_stream_decides_its_synapses_whatever_its_weights() {
         );
     }
 }
+
+/// Only the first half of the 128 targets have synapses. The targets hold `post`, and a `modulator` is an event for all synapses.
+fn half_connected(is_lazy: bool) -> Arc<Network> {
+    network(json!({
+        "synapse_models": {"own": {"equations": "w : 1; dpost/dt = -post/(9*ms) : 1", "lazy": is_lazy,
+            "on_pre": "w -= post/99", "on_post": "w += 1; post += 1 + t/second", "on_modulator": "w *= 0.99"}},
+        "populations": [
+            {"name": "out", "size": 128, "model": "iaf_psc_exp", "params": {"I_e": 2000}},
+            {"name": "in", "size": 3, "model": "poisson_source", "params": {"rate": 100}}],
+        "projections": [{"source": "in", "target": {"population": "out", "neurons": {"stop": 64}}, "rule": "all_to_all",
+            "weight": 1, "delay": 3, "synapse_model": "own", "modulator": "in"}]}))
+}
+
+#[test]
+fn a_neuron_without_synapses_has_the_same_state_in_any_block() {
+    for network in [false, true].map(half_connected) {
+        let whole = Member::sole(&network, Config::default());
+        let parts = [0..64, 64..131].map(|owned| Member { owned: vec![owned], ..whole.clone() });
+        let expected = run_alone(&network, 1, 500);
+        assert!(expected.states[0].column("projections.0.caught_up").is_some());
+        expected.saved().continued(&network, 1, &parts, 500).assert_same_state(&expected, "cut at the end");
+        Record::default().continued(&network, 1, &parts, 500).assert_same(&expected, "cut from the start");
+    }
+}
+
+#[test]
+fn the_saved_clock_of_a_neuron_without_synapses_takes_no_event_from_others() {
+    let network = half_connected(false);
+    let mut record = run_alone(&network, 1, 200).saved();
+    let clocks = record.states[0].columns.iter_mut().find(|it| it.name == "projections.0.caught_up").unwrap();
+    clocks.values = [&clocks.values[..4 * 64], &450u32.to_le_bytes().repeat(64)].concat().into();
+    let resumed = record.continued(&network, 1, &[Member::sole(&network, Config::default())], 500);
+    resumed.assert_same(&run_alone(&network, 1, 500), "resumed");
+}

@@ -97,10 +97,6 @@ pub struct CoreClock;
 
 impl ContentionMeter {
     pub fn add(&self, _: CoreClock) {}
-
-    pub fn is_overbooked(&self) -> bool {
-        false
-    }
 }
 
 impl CoreClock {

@@ -1,7 +1,7 @@
 //! Telling a machine that cannot use the store from a store that nobody can use.
 //!
-//! A machine whose calls fail puts the store to a [trial](ranvier_store::Store::trial), and says in its heartbeat if it
-//! fails that too, or cannot keep up with the log. Whoever watches it then makes the same trial, again and again. Only if
+//! A machine whose calls fail makes a [self-test](ranvier_store::Store::self_test) on the store, and says in its heartbeat if it
+//! fails that too, or cannot keep up with the log. Whoever watches it then makes the same self-test, again and again. Only if
 //! all of those pass, and promptly, does the fault lie with the machine.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ const TOGETHER_DIVISOR: u32 = 8;
 pub(crate) struct StoreAccess {
     /// By the ids of the machines that say that they cannot use the store.
     complaints: BTreeMap<u64, Complaint>,
-    /// When the last trial passed, on the store clock.
+    /// When the last self-test passed, on the store clock.
     last_pass: Duration,
     /// What that clock has missed of the time with room, since it runs slowly on a slow store.
     missed: Duration,
@@ -37,13 +37,13 @@ impl StoreAccess {
         ids.into_iter().for_each(|id| _ = self.complaints.entry(id).or_insert(Complaint::Untested));
     }
 
-    pub fn needs_trials(&self) -> bool {
+    pub fn needs_self_tests(&self) -> bool {
         self.complaints.values().any(|&complaint| complaint != Complaint::OwnFault)
     }
 
-    /// A complaint is settled once trials have passed for the time of the `patience`. One fault reaches several machines a
+    /// A complaint is settled once self-tests have passed for the time of the `patience`. One fault reaches several machines a
     /// moment apart, and each verdict costs an epoch. So it waits for the complaints that came just after it.
-    pub fn note_passed_trial(&mut self, now: Duration, with_room: Duration, patience: Duration) {
+    pub fn note_passed_self_test(&mut self, now: Duration, with_room: Duration, patience: Duration) {
         self.missed += with_room.saturating_sub(now - std::mem::replace(&mut self.last_pass, now));
         let now = now + self.missed;
         let open = Vec::from_iter(self.complaints.values().filter_map(|complaint| match *complaint {

@@ -117,6 +117,11 @@ impl FailureDetector {
         self.store_clock.now()
     }
 
+    /// Whether this machine fails to keep up with the present intervals.
+    pub fn is_behind(&self) -> bool {
+        self.own_load.time_behind(self.intervals.slowdown).is_some()
+    }
+
     /// How long ago this machine last stood still for two hint intervals, if it ever has.
     pub fn since_own_pause(&self) -> Option<Duration> {
         self.direct_clock.since_stop()
@@ -287,7 +292,7 @@ impl FailureDetector {
     }
 
     fn patience_with(&self, peer: &WatchedMachine) -> u32 {
-        let is_behind = self.own_load.is_behind() || peer.heartbeat().is_some_and(|it| it.is_behind);
+        let is_behind = self.is_behind() || peer.heartbeat().is_some_and(|it| it.is_behind);
         if is_behind { PATIENCE_WHILE_BEHIND } else { 1 }
     }
 
@@ -355,7 +360,7 @@ impl FailureDetector {
         let now = self.direct_clock.now();
         let hangs =
             peer.first_unanswered_look.is_some_and(|at| now - at >= self.intervals.timeouts.direct / 2);
-        if hangs && !self.own_load.is_behind() { Duration::ZERO } else { now - peer.last_answered_look }
+        if hangs && !self.is_behind() { Duration::ZERO } else { now - peer.last_answered_look }
     }
 
     /// Whether a hint has come from it or its heartbeat has changed. If not, that heartbeat may be a leftover.
@@ -428,7 +433,8 @@ impl FailureDetector {
     /// How soon after its last read each machine's heartbeat is to be read again: `news` after it if a hint has
     /// told of any, and `poll` after it if no hint can.
     pub fn read_intervals(&self, news: Duration, poll: Duration) -> Vec<(u64, Duration)> {
-        let (now, Intervals { hint, heartbeat, timeouts, .. }) = (self.direct_clock.now(), self.intervals);
+        let (now, Intervals { hint, heartbeat, timeouts, slowdown, .. }) =
+            (self.direct_clock.now(), self.intervals);
         let interval = |peer: &WatchedMachine| {
             let silence = peer.link.silence(now).map(|silence| silence.saturating_sub(peer.allowance));
             let timeout = self.timeouts_of(peer).direct;
@@ -441,7 +447,7 @@ impl FailureDetector {
                     stretched.min(if peer.has_news { hint / 2 } else { heartbeat }).max(SHORTEST_POLL)
                 }
                 _ if peer.has_news => news,
-                Some(_) => heartbeat,
+                Some(_) => slowdown * heartbeat,
                 None => poll,
             }
         };

@@ -38,8 +38,8 @@ pub(super) enum CallKind {
     Checkpoint,
     /// Keeping room for a record.
     Reserve,
-    /// Putting the store to a trial.
-    Trial,
+    /// A self-test of this machine's access to the store.
+    SelfTest,
 }
 
 impl CallKind {
@@ -51,7 +51,7 @@ impl CallKind {
             Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint | Self::Reserve => {
                 (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
-            Self::Trial => (intervals.timeouts.store, intervals.timeouts.store),
+            Self::SelfTest => (intervals.timeouts.store, intervals.timeouts.store),
             Self::Load | Self::Write(_) | Self::Gather | Self::Collect => {
                 (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
             }
@@ -242,8 +242,8 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         call.last_success = Some(call.started..Instant::now());
         (call.running, call.allowance) = (None, 4 * call.started.elapsed());
         // Heartbeats are small and regular, so they tell best when the store was away.
-        // A trial does so for a store that took only what is small.
-        let tells = matches!(kind, CallKind::WriteHeartbeat | CallKind::Trial);
+        // A self-test does so for a store that took only what is small.
+        let tells = matches!(kind, CallKind::WriteHeartbeat | CallKind::SelfTest);
         let Some(failure) = call.failure.take().filter(|_| tells) else { return };
         let (outage, (_, longest_call)) = (call.started - failure.since, kind.time_limits(intervals));
         if kind == CallKind::WriteHeartbeat {

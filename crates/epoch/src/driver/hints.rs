@@ -48,6 +48,9 @@ impl<'a, S: HintSocket> Hints<'a, S> {
 
     /// Sends the hints that have changed, or all of them if it is time to.
     pub fn send(&mut self, known: &Knowledge) {
+        // A run that has just sped up again must not wait for a round at the old pace.
+        self.next_round = self.next_round.min(Instant::now() + known.intervals().hint);
+        self.socket.set_slowdown(known.intervals().slowdown);
         if Instant::now() >= self.next_round {
             self.next_round = Instant::now() + known.intervals().hint;
             self.sent.clear();

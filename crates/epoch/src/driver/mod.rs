@@ -198,8 +198,10 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             known.detector.own_load.note_round(due - last_round_ended, now - due, intervals);
             last_round_ended = now;
 
-            let mut arrival = self.next_arrival(&mut interrupts, self.hints.next_round).await?;
-            due = Instant::now().min(self.hints.next_round).max(rested);
+            // A stall shows only as a late round. So rounds stay due at the usual interval while the hints are slowed down.
+            let latest = self.hints.next_round.min(now + intervals.hint / intervals.slowdown);
+            let mut arrival = self.next_arrival(&mut interrupts, latest).await?;
+            due = Instant::now().min(latest).max(rested);
             loop {
                 if let Some(ending) = self.handle(arrival)? {
                     return Ok(ending);
@@ -305,8 +307,8 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 membership.saver.written(number, write);
                 known.heartbeat.parts_written += 1;
             }
-            Response::Gathered(window) => leadership.gathered = Some(window),
-            Response::Tried(time, seeks_room) => known.handle_passed_trial(time, seeks_room),
+            Response::Gathered(keys) => leadership.gathered = keys,
+            Response::Tried(time, seeks_room) => known.handle_passed_self_test(time, seeks_room),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));

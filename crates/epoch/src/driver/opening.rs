@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, try_join};
+use futures::future::{OptionFuture, join, try_join};
 use ranvier_model::RunPast;
 use ranvier_request::{Choice, Error as Refusal, KeptState, Resumption};
 use ranvier_store::{LogSummary, ModelChange, Record, RunHeader, RunId, Store, StoreError};
@@ -28,6 +28,8 @@ const FIRST_WAVE_MACHINES: u64 = 16;
 /// Testing the store lists the whole log. So if that has more records than this, the first wave of a large run has about one machine.
 const LONG_LOG_RECORDS: u64 = 1024;
 const BETWEEN_WAVES: Duration = Duration::from_millis(200);
+/// From so many machines on, a launch leaves the creation of its run to one of them. Fewer all try it, which saves two writes.
+const MANY_CREATORS: usize = 8;
 
 /// What one launch brings to a store.
 pub(super) struct Opening<'a, S> {
@@ -42,6 +44,8 @@ pub(super) struct Opening<'a, S> {
     new_run: Cell<u64>,
     /// A launch begins or restores a run once at most, so two that ask for different ones cannot take turns for ever.
     may_replace: Cell<bool>,
+    /// Whether it would wait for another machine that is creating the run. It does so once at most.
+    may_leave_creation: Cell<bool>,
     /// The wave in which it opens the store, counted from 0. Only the first wave tests the store before it takes part.
     wave: Cell<u32>,
     /// Whether it has tested the store.
@@ -83,6 +87,7 @@ impl<'a, S> Opening<'a, S> {
             host,
             new_run: host.process.id.into(),
             may_replace: (experiment.overwrite && !store.expects_a_run()).into(),
+            may_leave_creation: (settings.machines >= MANY_CREATORS).into(),
             wave: wave(host, settings, FIRST_WAVE_MACHINES).into(),
             is_tested: settings.is_store_tested.into(),
             warnings: RefCell::default(),
@@ -274,6 +279,11 @@ impl<'a, S> Opening<'a, S> {
             (Choice::Recompute(state), _) => return Err(Error::NotKept { state, replaces }),
             (Choice::Restore(run), _) => store.restore(run, replaces).await? == Some(run),
             (Choice::Begin { state, warnings }, _) => {
+                // The machines that would copy a parent's state have a rule of their own.
+                if state.is_none() && self.has_waited_for_creator().await {
+                    *current = None;
+                    return Ok(None);
+                }
                 let is_ours = self.begin(state.map(|it| *it), replaces).await? == self.new_run();
                 self.warnings.replace(warnings);
                 is_ours
@@ -365,6 +375,22 @@ impl<'a, S> Opening<'a, S> {
         Ok(store.append(log, Record::Change(change)).await.map(drop)?)
     }
 
+    /// Whether another machine was creating the run. If so, it returns when that is done or has taken as long as a lost machine may
+    /// be silent. A call that fails here is left for the creation to meet.
+    async fn has_waited_for_creator(&self) -> bool {
+        if !self.may_leave_creation.take() || self.store.mark_as_creator().await.unwrap_or(true) {
+            return false;
+        }
+        let poll = Intervals::new(self.settings.timeouts, self.settings.machines).poll / 2;
+        let creation = async {
+            while self.store.has_creator().await.unwrap_or(false) {
+                tokio::time::sleep(poll).await;
+            }
+        };
+        _ = timeout(self.settings.timeouts.direct, creation).await;
+        true
+    }
+
     /// Creates the run, unless another launch begins one first. Gives the one that is current then.
     async fn begin(&self, state: Option<KeptState>, replaces: Option<RunId>) -> Result<RunId, StoreError> {
         let store = &replaces.map_or_else(|| self.store.clone(), |run| self.store.replacing(run));
@@ -378,7 +404,8 @@ impl<'a, S> Opening<'a, S> {
             Err(error) => store.run_id().await?.ok_or(error)?,
         };
         // Garbage only takes room, so the run begins even if it cannot be deleted.
-        _ = store.collect_runs().await;
+        let unmarking = (self.settings.machines >= MANY_CREATORS).then(|| store.unmark_creator());
+        _ = join(store.collect_runs(), OptionFuture::from(unmarking)).await;
         Ok(run)
     }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join3, try_join_all};
-use ranvier_model::Step;
 use ranvier_store::{
     BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError, Transfer,
 };
@@ -15,7 +14,7 @@ use tokio::time::Instant;
 use super::calls::{CallKind, PendingStoreCalls, test_store};
 use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
-use crate::protocol::{FailingTransfers, Knowledge, Maintenance, NextRecord, Protocol};
+use crate::protocol::{FailingTransfers, Knowledge, Maintenance, NextWrite, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
@@ -46,9 +45,9 @@ pub(super) enum Response {
     Loaded(Vec<SavedState>, Box<StateReader>),
     /// The part with this number is durable.
     Written(u64),
-    /// So is the enclosed output of the window with this epoch and end.
-    Gathered((u64, Step)),
-    /// The store has passed a trial, in this time, and whether that sought room.
+    /// So are the parts with these keys, which have the output that the members have enclosed.
+    Gathered(Vec<String>),
+    /// A self-test has passed, in this time, and whether that sought room.
     Tried(Duration, bool),
     /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
     Collected(usize, Option<String>),
@@ -100,17 +99,18 @@ impl<'a> Requests<'a> {
         if !self.calls.is_due(CallKind::Log, Duration::ZERO) {
             return Ok(());
         }
-        // Nothing else is decided while a commit waits for the parts that the leader has gathered.
+        // Nothing else is decided while a record waits for the parts that the leader has gathered.
         let next = match self.calls.is_due(CallKind::Gather, Duration::ZERO) {
-            true => leadership.next_record(known, membership.is_member())?,
+            true => leadership.next_write(known, membership.is_member())?,
             false => None,
         };
         let next = match next {
-            Some(NextRecord::Commit(commit)) if !commit.unwritten.is_empty() => {
-                self.write_gathered_parts(commit.unwritten, commit.window);
+            Some(NextWrite::Gathered(parts)) => {
+                self.write_gathered_parts(parts);
                 None
             }
-            next => next,
+            Some(NextWrite::Record(record)) => Some(record),
+            None => None,
         };
         let (store, log, seen) = (self.store, self.log, known.log.records);
         if next.is_none()
@@ -172,12 +172,11 @@ impl<'a> Requests<'a> {
         });
     }
 
-    /// `window` is the epoch and the end of the commit that waits for these `parts`.
-    fn write_gathered_parts(&mut self, parts: Vec<EncodedPart>, window: (u64, Step)) {
+    fn write_gathered_parts(&mut self, parts: Vec<EncodedPart>) {
         let (store, bytes) = (self.store, parts.iter().map(EncodedPart::bytes).sum());
         self.calls.start_transfer(CallKind::Gather, bytes, async move {
             try_join_all(parts.iter().map(|part| store.write(part))).await?;
-            Ok(Response::Gathered(window))
+            Ok(Response::Gathered(parts.iter().map(|part| part.key().to_owned()).collect()))
         });
     }
 
@@ -228,12 +227,12 @@ impl<'a> Requests<'a> {
 
     /// Finds out whether trouble with the store, here or on another machine, is the store's fault.
     pub fn try_store(&mut self, Protocol { known, membership, .. }: &mut Protocol) {
-        use CallKind::{Gather, ListHeartbeats, Load, Log, ReadHeartbeat, Trial, Write, WriteHeartbeat};
+        use CallKind::{Gather, ListHeartbeats, Load, Log, ReadHeartbeat, SelfTest, Write, WriteHeartbeat};
         let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
-        let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
+        let fails_self_test = calls.have_failed(Duration::ZERO, |kind| kind == SelfTest);
         let fails_log =
             calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | Gather | ListHeartbeats));
-        known.note_access(fails_trial, fails_log);
+        known.note_access(fails_self_test, fails_log);
         known.heartbeat.finds_no_room = calls.finds_no_room_for_parts();
         let batch_bytes = known.settings.batch_bytes();
         let fails = |call| calls.have_failed(Duration::ZERO, |kind| kind == call);
@@ -245,27 +244,28 @@ impl<'a> Requests<'a> {
             finds_no_room: known.heartbeat.finds_no_room,
         };
         known.note_transfers(failing, membership.is_member());
-        let in_trouble = fails_trial
+        let in_trouble = fails_self_test
             || calls.trouble(intervals).is_some()
             || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, ReadHeartbeat(_)));
         // Without heartbeats nobody would hear of the result.
         let is_heard = !calls.have_failed(Duration::ZERO, |kind| kind == WriteHeartbeat);
-        if known.needs_trial(in_trouble) && is_heard && calls.is_due(Trial, intervals.heartbeat) {
-            let (trial, log, began) = (known.choose_trial(), known.log.summary.clone(), Instant::now());
+        if known.needs_self_test(in_trouble) && is_heard && calls.is_due(SelfTest, intervals.heartbeat) {
+            let (self_test, log, began) =
+                (known.choose_self_test(), known.log.summary.clone(), Instant::now());
             // One that is left out has only to show that it can move as much, in the time that a part is given.
-            let is_left_out = fails_trial && !membership.is_member() && !known.leads();
-            let bytes = trial.transfer.as_ref().filter(|_| is_left_out).map_or(0, Transfer::bytes);
-            let seeks_room = trial.seeks_room;
-            calls.start_transfer(Trial, bytes, async move {
+            let is_left_out = fails_self_test && !membership.is_member() && !known.leads();
+            let bytes = self_test.transfer.as_ref().filter(|_| is_left_out).map_or(0, Transfer::bytes);
+            let seeks_room = self_test.seeks_room;
+            calls.start_transfer(SelfTest, bytes, async move {
                 // Whether a failure ends the launch is for the calls to tell that the run needs.
                 store
-                    .trial(&log, &trial, batch_bytes)
+                    .self_test(&log, &self_test, batch_bytes)
                     .await
                     .map_err(|error| BackendError::Transient(error.to_string()))?;
                 Ok(Response::Tried(began.elapsed(), seeks_room))
             });
             if seeks_room {
-                calls.time_as_a_part(Trial);
+                calls.time_as_a_part(SelfTest);
             }
         }
     }

@@ -174,7 +174,7 @@ impl FailureDiagnosis {
         }
         // On a store that is slow for all, a machine may be late because it holds its parts back to measure that.
         let is_slow = |id: &&u64| view.heartbeat(**id).is_some_and(|it| it.has_slow_calls);
-        // A disk fills for whoever comes last. Only a trial can tell that from a machine's own quota.
+        // A disk fills for whoever comes last. Only a self-test can tell that from a machine's own quota.
         let finds_no_room = |id: &u64| view.heartbeat(*id).is_some_and(|it| it.finds_no_room);
         if 2 * saved.iter().filter(is_slow).count() > saved.len() || late.iter().any(finds_no_room) {
             window.mostly_saved = None;

@@ -136,7 +136,8 @@ impl Leader {
         let earlier = self.scheduler.as_ref();
         let mut scheduler =
             WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
-                .keeping(epoch.keep.clone());
+                .keeping(epoch.keep.clone())
+                .saving_before(settings.killed_at);
         if let Some((plan, each)) = epoch.metadata.plan.as_ref().zip(settings.state_bytes_each.as_ref()) {
             scheduler = scheduler.at_most(longest_window(plan.largest_share(view.network, each)));
         }
@@ -205,18 +206,17 @@ impl Leader {
         Some(scheduler.schedule())
     }
 
-    /// The other members that want to leave and may. While the epoch goes on, those are some that stand by.
+    /// The other machines that want to leave and may. While the epoch goes on, the members among them are some that stand by.
+    /// A machine outside the epoch waits for this only in a run where a loss costs the window.
     pub fn dismissed(&self, view: &LeaderView) -> Vec<u64> {
-        let is_settled =
-            self.closing.is_none() && !self.change.as_ref().is_some_and(PlannedChange::is_offered);
-        let Some(epoch) = view
-            .epoch
-            .filter(|_| if self.vacancy.is_some() { self.has_nothing_to_save() } else { is_settled })
-        else {
-            return Vec::new();
+        let is_offered = self.change.as_ref().is_some_and(PlannedChange::is_offered);
+        let (members_may, others_may) = match self.vacancy {
+            Some(_) => (self.has_nothing_to_save(), true),
+            None => (self.closing.is_none() && !is_offered, !is_offered),
         };
-        let epoch = epoch.while_handing_over(view.committed);
-        epoch.ids().filter(|&id| view.detector.heartbeat(id).is_some_and(|it| it.leaving)).collect()
+        let may_leave =
+            |&id: &u64| if view.takes_part(id) { members_may } else { others_may && !view.can_keep_work };
+        view.detector.heartbeats().filter(|it| it.leaving).map(Heartbeat::id).filter(may_leave).collect()
     }
 
     pub fn decide<'a>(&mut self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {

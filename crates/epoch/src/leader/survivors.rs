@@ -1,7 +1,6 @@
 //! What is left of a failed epoch for the next to go on with.
 
 use ranvier_model::Step;
-use ranvier_plan::Carrier;
 
 use super::view::LeaderView;
 use crate::epoch::Epoch;
@@ -33,7 +32,7 @@ pub(super) fn recovery(
     let has_worked =
         |it: &&&Heartbeat| surviving_place(last, it).is_some_and(|at| !last.members[at].stands_by);
     let survivors = || members.iter().filter(has_worked);
-    let has_kept_spikes = view.me.role != MachineRole::Standalone && view.settings.carrier != Carrier::Mpi;
+    let has_kept_spikes = view.me.role != MachineRole::Standalone && view.can_keep_work;
     // Those who have just given all their neurons away still owe a stop those steps.
     let with_givers = last.while_handing_over(view.committed);
     let owes_steps = carried > view.committed && members.iter().any(|it| with_givers.involves(it.id()));

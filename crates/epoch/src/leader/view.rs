@@ -20,6 +20,8 @@ use crate::{DeadEnd, Position, Settings};
 pub(crate) struct LeaderView<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
+    /// See [`keeps_work_after_a_loss`](crate::recovery::keeps_work_after_a_loss).
+    pub can_keep_work: bool,
     pub rate_limit: Option<&'a RateLimit>,
     pub intervals: Intervals,
     /// The leader's own heartbeat, which it need not read.
@@ -86,13 +88,11 @@ impl<'a> LeaderView<'a> {
     }
 
     /// Whether a recovery could save steps that this `machine` has taken, or that were taken before its epoch. None can
-    /// without the script that steers them, nor under MPI.
+    /// without the script that steers them.
     pub fn has_unsaved_steps(&self, machine: &Heartbeat) -> bool {
         let Some(last) = self.epoch.filter(|_| self.takes_part(machine.id())) else { return false };
         let own = machine.reached(self.committed).max(machine.paused.as_ref().map(|it| it.step)).unwrap_or(0);
-        own.max(last.reached()) > self.committed
-            && !machine.has_lost_controller
-            && self.settings.carrier != Carrier::Mpi
+        own.max(last.reached()) > self.committed && !machine.has_lost_controller && self.can_keep_work
     }
 
     /// Whether a machine is a member of the last epoch, or still hands its neurons over to that one.

@@ -16,11 +16,14 @@ use crate::intervals::Intervals;
 use crate::keys::Keys;
 use crate::leader::LeaderView;
 use crate::rate_limit::RateLimit;
+use crate::recovery::keeps_work_after_a_loss;
 use crate::{Command, EpochMetadata, Event, Probe, Settings};
 
 pub(crate) struct Knowledge<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
+    /// See [`keeps_work_after_a_loss`].
+    pub can_keep_work: bool,
     /// What the ranks have to know of the run's earlier models.
     pub past: RunPast,
     pub launched: Instant,
@@ -34,9 +37,10 @@ pub(crate) struct Knowledge<'a> {
     pub(super) keys: Keys,
     /// Has the heartbeats of the others.
     pub detector: FailureDetector,
+    pub(super) slowdown: Slowdown,
     pub access: StoreAccess,
     pub(super) fault_search: FaultSearch,
-    /// Whether the latest trial has the leader's transfer. A follower that fails that does not complain.
+    /// Whether the latest self-test has the leader's transfer. A follower that fails that does not complain.
     pub(super) is_trying_for_another: bool,
     /// Whether the heartbeats in the store have been listed since the last change of leader.
     pub has_listed_machines: bool,
@@ -58,6 +62,12 @@ pub(crate) enum Action {
     CancelRead(u64),
 }
 
+/// By what factor an overloaded run has lengthened its intervals, and since when.
+pub(super) struct Slowdown {
+    pub factor: u32,
+    pub changed: Instant,
+}
+
 impl<'a> Knowledge<'a> {
     pub fn new(
         settings: &'a Settings,
@@ -72,6 +82,7 @@ impl<'a> Knowledge<'a> {
             settings,
             past,
             network,
+            can_keep_work: keeps_work_after_a_loss(settings, network),
             launched,
             opening_wave: 0,
             log: LogView::new(log),
@@ -83,6 +94,7 @@ impl<'a> Knowledge<'a> {
             heartbeat: Heartbeat { public_key: Some(keys.public()), ..heartbeat },
             keys,
             news: HeartbeatNews { is_unwritten: true, ..HeartbeatNews::default() },
+            slowdown: Slowdown { factor: 1, changed: Instant::now() },
             access: StoreAccess::default(),
             fault_search: FaultSearch::default(),
             is_trying_for_another: false,
@@ -123,7 +135,7 @@ impl<'a> Knowledge<'a> {
 
     pub fn intervals(&self) -> Intervals {
         let timeouts = self.log.metadata.as_ref().map_or(self.settings.timeouts, EpochMetadata::timeouts);
-        Intervals::new(timeouts, self.run_size())
+        Intervals::new(timeouts, self.run_size()).slowed_by(self.slowdown.factor)
     }
 
     pub(super) fn run_size(&self) -> usize {
@@ -135,11 +147,11 @@ impl<'a> Knowledge<'a> {
         self.log.members().len() >= self.settings.large_run_machines
     }
 
-    /// Whether this machine has a use for the last commit's parts or totals: to put the store to a trial, or for the outcome of
+    /// Whether this machine has a use for the last commit's parts or totals: for a self-test, or for the outcome of
     /// a stop.
     pub fn needs_whole_commits(&self) -> bool {
-        let Heartbeat { leaving, cannot_use_store, trial, .. } = &self.heartbeat;
-        *leaving || *cannot_use_store || !trial.is_plain() || self.access.needs_trials()
+        let Heartbeat { leaving, cannot_use_store, self_test, .. } = &self.heartbeat;
+        *leaving || *cannot_use_store || !self_test.is_plain() || self.access.needs_self_tests()
     }
 
     /// The least time between two rounds of decisions. A leader looks at every machine in each round, and every machine sends it
@@ -150,7 +162,9 @@ impl<'a> Knowledge<'a> {
         const FEW_MACHINES: usize = 64;
         match self.detector.watched_count() {
             ..FEW_MACHINES => Duration::ZERO,
-            watched => (watched as u32 * REST_A_MACHINE).min(self.intervals().hint / 2),
+            watched => {
+                (watched as u32 * self.slowdown.factor * REST_A_MACHINE).min(self.intervals().hint / 2)
+            }
         }
     }
 
@@ -168,6 +182,7 @@ impl<'a> Knowledge<'a> {
     pub(super) fn view(&self) -> LeaderView<'_> {
         let (committed, epoch) = (self.log.committed, self.log.epoch.as_ref());
         LeaderView {
+            can_keep_work: self.can_keep_work,
             settings: self.settings,
             network: self.network,
             rate_limit: self.rate_limit.as_ref(),

@@ -40,11 +40,18 @@ pub(crate) struct Leadership<'a> {
     has_short_jobs: bool,
     /// Whether it has led an epoch with members.
     has_led: bool,
-    /// The epoch and the end of the last window whose enclosed output it has written.
-    pub gathered: Option<(u64, Step)>,
+    /// The keys of the parts with enclosed output that it has last written.
+    pub gathered: Vec<String>,
     pub(super) stepping_down: SteppingDown,
     /// Since when it has had a reason to take over.
     candidate_since: Option<Instant>,
+}
+
+/// What a leader does next.
+pub(crate) enum NextWrite {
+    Record(NextRecord),
+    /// The parts with the output that the members have enclosed. The record that names them has to wait until they are durable.
+    Gathered(Vec<EncodedPart>),
 }
 
 /// What is next offered to the log.
@@ -57,10 +64,6 @@ pub(crate) struct NextCommit {
     /// Of each working member.
     shares: Vec<Share>,
     timing: Timing,
-    /// The parts with the output that the members have enclosed, unless those are durable. The commit has to wait for them.
-    pub unwritten: Vec<EncodedPart>,
-    /// Its epoch and its end.
-    pub window: (u64, Step),
     /// In a large run, what its outline says of the cost, and whether that has the counts by population.
     outline: Option<(WindowCost, bool)>,
 }
@@ -74,8 +77,7 @@ impl NextRecord {
                 Ok((epoch.record(log), None))
             }
             Self::Commit(next) => {
-                let NextCommit { shares, timing, unwritten, outline, .. } = *next;
-                assert!(unwritten.is_empty(), "a commit names only parts that are durable");
+                let NextCommit { shares, timing, outline } = *next;
                 let commit = log.next_commit(&shares, json!(Timing { unix_ms, ..timing }))?;
                 let outline = outline.map(|(cost, has_counts)| Outline::of(&commit, json!(cost), has_counts));
                 Ok((Record::Commit(commit), outline))
@@ -98,7 +100,7 @@ impl<'a> Leadership<'a> {
                 log.committed() <= last.start || log.committed() < last.until && had_them()
             }),
             has_led: false,
-            gathered: None,
+            gathered: Vec::new(),
             stepping_down: SteppingDown::default(),
             candidate_since: None,
         }
@@ -186,12 +188,8 @@ impl<'a> Leadership<'a> {
         }
     }
 
-    /// What this machine should append to the log now, if anything.
-    pub fn next_record(
-        &mut self,
-        known: &mut Knowledge,
-        is_member: bool,
-    ) -> Result<Option<NextRecord>, Error> {
+    /// What this machine should append to the log now, if anything, or write ahead of that.
+    pub fn next_write(&mut self, known: &mut Knowledge, is_member: bool) -> Result<Option<NextWrite>, Error> {
         self.check_releases(known)?;
         let mut candidate = None;
         if self.leader.is_none() {
@@ -206,7 +204,14 @@ impl<'a> Leadership<'a> {
                 return Ok(None);
             };
             if !known.is_standalone() {
-                return Ok(Some(self.epoch(known, &[], None, reason, Succession::Rollback)));
+                return Ok(Some(NextWrite::Record(self.epoch(
+                    known,
+                    &[],
+                    None,
+                    reason,
+                    Succession::Rollback,
+                    &[],
+                ))));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
             candidate = Some(Leader::new(0, reason, None, &known.view()));
@@ -229,19 +234,27 @@ impl<'a> Leadership<'a> {
             return self.note_refusal(known, &fault).map(|()| None);
         }
         self.planner.ask(view.epoch, || leader.question(&view));
-        if let Some(epoch) = view.epoch.filter(|_| !leader.needs_new_epoch()) {
+        if let Some(epoch) = view.epoch.filter(|_| known.settings.replan && !leader.needs_new_epoch()) {
             self.planner.follow_recovery(epoch);
-        }
-        if known.settings.replan && !leader.needs_new_epoch() {
             self.planner.observe_efforts(&view);
             self.planner.weigh(&view, || leader.spares(&view).iter().map(|it| it.capacity).collect());
         }
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
-            Decision::Commit(saved) => (Some(self.commit(known, saved)), None),
+            Decision::Commit(saved) => {
+                (Some(self.after_gathering(known, saved, |saved| self.commit(known, saved))), None)
+            }
             Decision::NewEpoch { members, plan, reason, succession } => {
-                (Some(self.epoch(known, &members, Some(plan), reason, succession)), None)
+                let so_far = match &succession {
+                    Succession::Handover { so_far, .. } => {
+                        so_far.iter().map(|&(id, it)| (id, it.clone())).collect()
+                    }
+                    _ => Vec::new(),
+                };
+                let epoch =
+                    |so_far: Vec<_>| self.epoch(known, &members, Some(plan), reason, succession, &so_far);
+                (Some(self.after_gathering(known, so_far, epoch)), None)
             }
             Decision::Wait(why) => (None, why),
             Decision::AwaitPlan => {
@@ -260,22 +273,33 @@ impl<'a> Leadership<'a> {
         Ok(record)
     }
 
+    /// The `record` of what the members have `saved`, once all that they have enclosed is in durable parts.
+    fn after_gathering<K>(
+        &self,
+        known: &Knowledge,
+        mut saved: Vec<(K, Saved)>,
+        record: impl FnOnce(Vec<(K, Saved)>) -> NextRecord,
+    ) -> NextWrite {
+        let parts =
+            gather_enclosed_output(known.log.summary.run(), saved.iter_mut().map(|(_, it)| &mut it.share));
+        if parts.is_empty() || parts.iter().map(EncodedPart::key).eq(&self.gathered) {
+            NextWrite::Record(record(saved))
+        } else {
+            NextWrite::Gathered(parts)
+        }
+    }
+
     /// The commit of what each working member has `saved`, which comes after the first of its ranks.
     fn commit(&self, known: &Knowledge, saved: Vec<(Rank, Saved)>) -> NextRecord {
         let log = &known.log;
         let carrying = log.epoch.as_ref().filter(|_| log.summary.carried().is_some());
         let carried = carrying.map(Epoch::carried_timing).unwrap_or_default();
         let timing = saved.iter().fold(carried, |timing, (first, it)| timing.extended(*first, &it.timing));
-        let mut shares = Vec::from_iter(saved.into_iter().map(|(_, saved)| saved.share));
-        let window = (log.latest_epoch, shares[0].end);
-        let mut unwritten = gather_enclosed_output(log.summary.run(), &mut shares);
-        if self.gathered == Some(window) {
-            unwritten.clear();
-        }
+        let shares = Vec::from_iter(saved.into_iter().map(|(_, saved)| saved.share));
         let outline =
             || (log.meter.summary_of(log.latest_epoch, &timing), known.settings.max_rate_hz.is_some());
         let outline = known.is_large_run().then(outline);
-        NextRecord::Commit(Box::new(NextCommit { shares, timing, unwritten, window, outline }))
+        NextRecord::Commit(Box::new(NextCommit { shares, timing, outline }))
     }
 
     /// Fails under a leader of another release. A leader says whom it leaves out for that.
@@ -309,14 +333,15 @@ impl<'a> Leadership<'a> {
 
     /// The epoch that tells the other machines of a `dead_end`. Like any claim to lead, it needs nobody's consent.
     pub fn last_word(&self, known: &Knowledge, dead_end: &DeadEnd) -> NextRecord {
-        let mut record = self.epoch(known, &[], None, dead_end.to_string(), Succession::Rollback);
+        let mut record = self.epoch(known, &[], None, dead_end.to_string(), Succession::Rollback, &[]);
         if let NextRecord::Epoch(epoch) = &mut record {
             epoch.metadata.dead_end = Some(dead_end.clone());
         }
         record
     }
 
-    /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step.
+    /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step. A handover
+    /// carries what the machines with these ids have saved `so_far`.
     fn epoch(
         &self,
         known: &Knowledge,
@@ -324,6 +349,7 @@ impl<'a> Leadership<'a> {
         plan: Option<Plan>,
         reason: String,
         succession: Succession,
+        so_far: &[(u64, Saved)],
     ) -> NextRecord {
         let handover = if let Succession::Handover { step, .. } = succession { Some(step) } else { None };
         let Knowledge { settings, log, .. } = known;
@@ -385,7 +411,7 @@ impl<'a> Leadership<'a> {
             },
         };
         match (succession, &log.epoch) {
-            (Succession::Handover { so_far, .. }, Some(last)) => epoch.carry(last, log.committed, &so_far),
+            (Succession::Handover { .. }, Some(last)) => epoch.carry(last, log.committed, so_far),
             (Succession::Recovery(recovery), Some(last)) => {
                 let earlier = log
                     .earlier_epoch

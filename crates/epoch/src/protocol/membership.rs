@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::Carrier;
 use ranvier_store::{Commit, RunId, SavedState, StateReader};
 use tokio::time::Instant;
 
@@ -150,7 +149,7 @@ impl Membership {
             keep: epoch.keep.clone(),
             schedule,
             origin,
-            keeps_spikes: !known.is_standalone() && known.settings.carrier != Carrier::Mpi,
+            keeps_spikes: !known.is_standalone() && known.can_keep_work,
             kept_epochs,
             copies: epoch.metadata.recovery.as_ref().map(|it| it.copies.clone()).unwrap_or_default(),
         })));

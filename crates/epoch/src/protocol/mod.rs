@@ -18,10 +18,11 @@ mod own_heartbeat;
 mod planner;
 mod probing;
 mod saver;
+mod self_tests;
+mod slowing_down;
 mod standing;
 mod stepping_down;
 mod stopping;
-mod trials;
 mod upload_limit;
 mod watching;
 
@@ -35,7 +36,7 @@ use tokio::time::Instant;
 pub(crate) use self::fault_search::FailingTransfers;
 pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
-pub(crate) use self::leadership::NextRecord;
+pub(crate) use self::leadership::NextWrite;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
 use self::standing::LastAccount;
@@ -220,6 +221,8 @@ impl<'a> Protocol<'a> {
     /// fail, if they do. Says whether the machine was asked to stop and now may.
     pub fn update(&mut self, store_trouble: Option<String>) -> bool {
         self.leadership.publish_schedule(&mut self.known);
+        let has_tried_stepping_down = self.leadership.stepping_down.has_been_tried(&self.known);
+        self.known.adapt_slowdown(has_tried_stepping_down);
         self.leadership.stepping_down.publish(&mut self.known);
         self.membership.follow_schedule(&mut self.known);
         self.membership.publish_building(&mut self.known);

@@ -189,7 +189,8 @@ impl Saver {
         if let Some(step) = awaits_handover_at.filter(|_| !is_inherited) {
             open.paused.insert(rank - ranks.start, step);
             if open.paused.values().filter(|&&paused| paused == step).count() == ranks.len() {
-                let (share, last_parts) = open.builder.so_far();
+                let (share, last_parts) =
+                    open.builder.so_far(self.enclosed_bytes.as_ref().map_or(0, |_| MOST_ENCLOSED_BYTES));
                 self.queue(start, last_parts);
                 self.so_far = Some(Saved { share, timing: open.inherited.clone() });
             }

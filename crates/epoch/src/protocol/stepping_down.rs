@@ -1,12 +1,10 @@
 //! A leader that cannot keep up asks for a successor, and goes on leading until one has taken over.
 //!
 //! That is an ordinary change of leader, in which all members keep their work, the former leader too. If all machines are as
-//! overloaded as this one, each change only costs time. So a follower that is behind itself does not take over, and each leader
-//! waits longer than the last before it asks.
+//! overloaded as this one, each change only costs time. So a follower that is behind itself does not take over. Nor does one that
+//! has just caught up, since its leader is probably about to. And each leader waits longer than the last before it asks.
 
 use std::time::Duration;
-
-use ranvier_plan::Carrier;
 
 use super::knowledge::Knowledge;
 use crate::{Epoch, Process};
@@ -45,14 +43,20 @@ impl SteppingDown {
         }
     }
 
-    /// Says in this machine's heartbeat whether it is behind, and wants a successor. Under MPI that would cost the work since the last commit,
-    /// and a stop is nearly over anyway.
+    /// Whether a leader has stepped down already, or this one has been behind for twice as long as the first waits before it asks.
+    pub fn has_been_tried(&self, known: &Knowledge) -> bool {
+        self.predecessors > 0 || has_been_behind(known, 2 * TIMEOUTS_BEHIND)
+    }
+
+    /// Says in this machine's heartbeat whether it is behind, and wants a successor. It does not ask if that would cost the
+    /// work since the last commit, or during a stop, which is nearly over anyway.
     pub fn publish(&self, known: &mut Knowledge) {
         let timeouts = TIMEOUTS_BEHIND * GROWTH.pow(self.predecessors.min(MOST_GROWTHS));
-        let is_behind = known.leads() && known.is_large_run() && known.detector.own_load.is_behind();
-        let cannot_keep_up = is_behind
-            && known.detector.own_load.time_behind() >= timeouts * known.intervals().timeouts.direct
-            && known.settings.carrier != Carrier::Mpi
+        let leads_many = known.leads() && known.is_large_run();
+        let is_behind = leads_many && known.detector.is_behind();
+        let cannot_keep_up = leads_many
+            && has_been_behind(known, timeouts)
+            && known.can_keep_work
             && !known.view().is_stopping();
         let heartbeat = &mut known.heartbeat;
         known.news.is_unwritten |=
@@ -68,7 +72,19 @@ impl SteppingDown {
             .is_some_and(|it| it.cannot_keep_up && it.epoch == known.log.latest_epoch);
         let is_fit = known.view().takes_part(known.id())
             && !(self.has_stepped_down || known.heartbeat.leaving || known.heartbeat.cannot_use_store)
-            && !known.detector.own_load.is_behind();
+            && known.detector.own_load.has_kept_up_for(TIMEOUTS_BEHIND * usual_timeout(known));
         (asks && is_fit).then(|| format!("{leader}, {CANNOT_KEEP_UP}"))
     }
+}
+
+/// Whether this machine has been behind for so many direct `timeouts`. It goes by the usual intervals, since a leader that keeps up
+/// only because the run has slowed down for it still wants a successor.
+fn has_been_behind(known: &Knowledge, timeouts: u32) -> bool {
+    known.detector.own_load.time_behind(1) >= Some(timeouts * usual_timeout(known))
+}
+
+/// The direct timeout without any slowdown.
+fn usual_timeout(known: &Knowledge) -> Duration {
+    let intervals = known.intervals();
+    intervals.timeouts.direct / intervals.slowdown
 }

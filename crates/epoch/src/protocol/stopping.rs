@@ -109,13 +109,17 @@ impl Protocol<'_> {
     pub(super) fn may_stop(&self) -> bool {
         let (Some(deadline), known) = (self.stop_deadline, &self.known) else { return false };
         let (me, view) = (known.id(), known.view());
-        let takes_part = known.leads() || view.takes_part(me);
         let has_nothing_to_save = known.heartbeat.is_still_building
             && view.epoch.is_some_and(|epoch| view.committed >= epoch.reached());
         let leader = known.log.leader().and_then(|leader| view.heartbeat(leader.id));
         let is_dismissed =
             leader.is_some_and(|it| it.epoch == known.log.latest_epoch && it.dismissed.contains(&me));
-        !takes_part
+        // The leader may be handing neurons over to this machine right now. Its leaving would then be a loss.
+        let may_be_joining = !known.can_keep_work
+            && leader.is_some_and(|it| {
+                it.mpi_job == known.heartbeat.mpi_job && known.detector.has_shown_life(it.id())
+            });
+        !(known.leads() || view.takes_part(me) || may_be_joining)
             || has_nothing_to_save
             || is_dismissed
             || self.leadership.has_nothing_to_save(known)

@@ -15,6 +15,9 @@ const MOST_GROWTH: u32 = 4;
 /// Ranks may have to stand still while a request is open, so they get this many times as long before the next.
 const PATIENCE_OVER_ANSWER: u32 = 4;
 
+/// The last window before a job is killed ends this many times as long before that as a save is expected to take.
+const LEAD_OVER_SAVING: u32 = 3;
+
 /// All that the schedule depends on, beside the past.
 pub(crate) struct Situation {
     pub now: Instant,
@@ -60,6 +63,8 @@ pub(crate) struct WindowScheduler {
     most_time: Duration,
     /// No window by the clock is longer, the last one included, unless the store is too slow for that.
     longest: Duration,
+    /// See [`Settings::killed_at`](crate::Settings::killed_at).
+    killed_at: Option<Instant>,
     /// How long the ranks stood still to save the last window.
     stall: Duration,
     hold: Hold,
@@ -124,6 +129,7 @@ impl WindowScheduler {
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
             most_time: earlier.map_or(Duration::MAX, |earlier| earlier.most_time),
             longest: Duration::MAX,
+            killed_at: None,
             stall: earlier.map_or(Duration::ZERO, |earlier| earlier.stall),
             was_disturbed: false,
             hold: Hold::No,
@@ -139,6 +145,11 @@ impl WindowScheduler {
     /// The same for windows that last no longer than this, whatever a save costs.
     pub fn at_most(self, longest: Duration) -> Self {
         Self { longest, ..self }
+    }
+
+    /// The same for a job that will be killed at this time.
+    pub fn saving_before(self, killed_at: Option<Instant>) -> Self {
+        Self { killed_at, ..self }
     }
 
     /// The ranks have kept a window that they `began` in an earlier epoch, so it is due no later than it was there.
@@ -284,7 +295,7 @@ impl WindowScheduler {
         let ends_early = position.has_spilled && !self.is_saving(situation, position);
         let time = self.length.time.or(ends_early.then_some(WINDOW_TIME));
         let Some(time) = time.filter(|_| is_store_free) else { return false };
-        if situation.has_run_away {
+        if situation.has_run_away || self.is_last_chance(situation, position, window_began) {
             return true;
         }
         // However slow the store is, the ranks compute for as long as they stand still for it.
@@ -312,6 +323,15 @@ impl WindowScheduler {
         let is_nearly_over = self.until != OPEN_END && expected >= next_save;
         let is_idle = self.until == OPEN_END && position.step <= situation.committed;
         age >= time && !is_nearly_over && !is_idle
+    }
+
+    /// Whether the time has come to end this window, if it is to be committed before the job is killed.
+    fn is_last_chance(&self, situation: &Situation, position: Position, window_began: Instant) -> bool {
+        let saving = self.length.time_of_a_save().max(self.cycle_time.latest()).max(WINDOW_TIME);
+        let Some(due) = self.killed_at.and_then(|at| at.checked_sub(LEAD_OVER_SAVING * saving)) else {
+            return false;
+        };
+        window_began < due && due <= situation.now && position.step > situation.committed
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no

@@ -168,6 +168,11 @@ impl WindowTracker {
         }
     }
 
+    /// Whether a controller may still edit the network of a rank that has taken `step`, before the next.
+    pub fn may_be_edited_at(&self, step: Step) -> bool {
+        self.instructions.as_ref().is_some_and(|queue| queue.permitted() <= step)
+    }
+
     /// All through `step` is committed.
     pub fn commit(&mut self, step: Step) {
         self.committed = self.committed.max(step);

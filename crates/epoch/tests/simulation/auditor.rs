@@ -120,14 +120,14 @@ impl Auditor {
             Err(StoreError::NoRun(_)) if acknowledged == 0 => {}
             Err(error) => self.require(false, Promise::Durable, || error.to_string()),
             Ok(verdict) => {
-                let (kept, damage) = (verdict.history.committed(), verdict.damage);
+                let (kept, damage) = (verdict.log.committed(), verdict.damage);
                 self.require(kept >= acknowledged && damage.is_empty(), Promise::Durable, || {
                     format!(
                         "{acknowledged} is acknowledged, but a power cut would leave {kept} and {damage:?}"
                     )
                 });
-                self.check_history(&verdict.history);
-                let agrees = block_on(store.existing_summary()).is_ok_and(|log| log == *verdict.history);
+                self.check_history(&block_on(store.history_of(&verdict.log)).expect("it has just been read"));
+                let agrees = block_on(store.existing_summary()).is_ok_and(|log| log == verdict.log);
                 self.require(agrees, Promise::Durable, || "a checkpoint changes what the log says".into());
             }
         }

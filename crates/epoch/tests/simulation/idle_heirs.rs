@@ -29,14 +29,14 @@ async fn lose_a_worker(world: &World, rng: &mut Rng) {
 }
 
 /// Gives whether the heirs of a recovery have handed their neurons on.
-fn play(seed: u64) -> Aftermath<Option<bool>> {
+fn play(seed: u64, replan: bool) -> Aftermath<Option<bool>> {
     let mut rng = Rng::with_seed(!seed);
     let physics = Physics { tick: Duration::from_millis(10), build: SECOND.mul_f64(rng.f64()), ..CLUSTER };
     let window = match rng.u8(..3) {
         0 => WindowLength::fixed(physics.until),
         _ => WindowLength { steps: None, time: Some(SECOND * rng.u32(3..12)) },
     };
-    let settings = Settings { window, plan: Options::default(), ..settings(rng.usize(6..=10)) };
+    let settings = Settings { window, replan, plan: Options::default(), ..settings(rng.usize(6..=10)) };
     simulate(seed, physics, None, async |world| {
         // The planner then expects slow steps and slower messages, and finds only some of the machines worth using.
         world.machine_speed.set(1e-5);
@@ -58,14 +58,24 @@ fn play(seed: u64) -> Aftermath<Option<bool>> {
     })
 }
 
-#[test]
-fn schedules_in_which_heirs_hand_their_neurons_on_keep_the_promises_and_finish() {
+/// Plays all schedules, and gives the number of those in which heirs have handed their neurons on.
+fn play_all(replan: bool) -> u32 {
     let handed_on = AtomicU32::new(0);
     assert_no_breaches(IDLE_HEIRS, 400, |seed| {
-        let aftermath = play(seed);
+        let aftermath = play(seed, replan);
         handed_on.fetch_add(u32::from(aftermath.value == Some(true)), Relaxed);
         aftermath
     });
-    let handed_on = handed_on.into_inner();
+    handed_on.into_inner()
+}
+
+#[test]
+fn heirs_keep_their_neurons_in_a_run_that_may_not_replan() {
+    assert_eq!(play_all(false), 0);
+}
+
+#[test]
+fn schedules_in_which_heirs_hand_their_neurons_on_keep_the_promises_and_finish() {
+    let handed_on = play_all(true);
     assert!(handed_on >= 10 || number("SEED").or(number("SCHEDULES")).is_some(), "{handed_on}");
 }

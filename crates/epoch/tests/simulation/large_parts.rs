@@ -107,7 +107,7 @@ fn nor_does_a_store_that_turns_very_slow_for_all() {
     });
 }
 
-/// Its link is wide enough for its parts, but not for the other's trial within the time that a trial has.
+/// Its link is wide enough for its parts, but not for the other's self-test within the time that a self-test has.
 #[test]
 fn a_leader_on_a_narrow_link_outlasts_a_machine_whose_large_writes_fail() {
     scenario(CLUSTER, async |world| {

@@ -1,10 +1,12 @@
 //! What a commit costs among many machines, and what overload does to them. All times are simulated.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Epoch, Error, Interrupt, Settings};
+use ranvier_epoch::{Ending, Epoch, Error, Interrupt, Settings, WindowLength};
 use rayon::prelude::*;
+use serde_json::Value;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
@@ -59,6 +61,44 @@ fn a_commit_costs_each_of_120_machines_no_more_than_each_of_30_and_leaves_one_fi
 }
 
 #[test]
+fn one_of_16_machines_creates_the_run_and_a_mark_that_was_left_behind_holds_none_up_for_long() {
+    for is_marked in [false, true] {
+        scenario(QUICK, async |world| {
+            let count =
+                |folder: &str| world.medium.disk().visible.keys().filter(|it| it.starts_with(folder)).count();
+            if is_marked {
+                assert!(world.medium.store(u64::MAX).mark_as_creator().await.unwrap());
+            }
+            (0..16).for_each(|_| _ = world.launch(&settings(16)));
+            let most_headers = Cell::new(0);
+            let has_begun = || {
+                most_headers.update(|most| count("headers/").max(most));
+                world.medium.log_records() > 1
+            };
+            assert!(world.within(if is_marked { 4 } else { 2 } * SECOND, has_begun).await);
+            assert!(is_marked || most_headers.get() == 1, "{most_headers:?} machines have tried");
+            world.pass(0).await;
+            assert_eq!((sizes(world).await, count("headers/")), (vec![16], 1));
+            assert!(!world.medium.store(u64::MAX).has_creator().await.unwrap());
+        });
+    }
+}
+
+#[test]
+fn a_handover_among_40_machines_leaves_one_file_of_spikes() {
+    scenario(QUICK, async |world| {
+        let settings = Settings { window: WindowLength::by_clock(None), ..settings(40) };
+        running(world, &settings).await;
+        world.launch(&settings);
+        recovery(world).await;
+        let carried = world.epochs().await.remove(1).carried.expect("the join was a handover");
+        assert_eq!(carried.spikes.len(), 1);
+        let (commits, disk) = (world.history().await.commits().len(), world.medium.disk());
+        assert!(disk.visible.keys().filter(|key| key.starts_with("spikes/")).count() <= commits + 2);
+    });
+}
+
+#[test]
 fn only_the_first_few_of_120_machines_list_the_log_when_they_resume() {
     for is_killed in [false, true] {
         scenario(QUICK, async |world| {
@@ -84,7 +124,7 @@ fn all_machines_of_a_large_run_end_with_the_same_results_and_costs() {
         world.settle().await;
         let (history, of_leader) = (world.history().await, machines[0].outcome().cost);
         for outcome in machines.iter().map(|it| it.outcome()) {
-            assert_eq!(outcome.log, *history);
+            assert_eq!(outcome.log, **history);
             let cost = outcome.cost;
             assert_eq!((cost.steps, cost.machines, cost.messages), (200, 20, of_leader.messages));
             assert!((cost.update_s - of_leader.update_s).abs() < 1e-9 && cost.update_s > 0.0);
@@ -148,6 +188,44 @@ fn a_run_whose_machines_are_all_starved_goes_on_with_all_of_them_and_still_finds
         assert!(recovery(world).await < 60 * SECOND);
         assert_eq!(sizes(world).await, [40, 39]);
     });
+}
+
+#[test]
+fn a_run_slows_down_while_all_machines_are_starved_and_finds_a_loss_as_soon_as_ever_afterwards() {
+    starve_all_machines(800);
+}
+
+#[test]
+fn it_also_keeps_its_members_if_they_stall_for_over_a_second() {
+    starve_all_machines(1200);
+}
+
+/// Each of 40 machines runs only for a moment in each period, the shortest of which is given.
+fn starve_all_machines(least_period_ms: u64) {
+    let mut members = Vec::new();
+    scenario(QUICK, async |world| {
+        let machines = running(world, &settings(40)).await;
+        let slowdown = async || {
+            let name = format!("{:016x}", world.epochs().await.pop().unwrap().metadata.leader.id);
+            let heartbeat: Option<Value> = world.medium.store(0).heartbeat(world.run(), &name).await.unwrap();
+            heartbeat.unwrap()["slowdown"].as_u64()
+        };
+        for (machine, period_ms) in machines.iter().zip((least_period_ms..).step_by(10)) {
+            starve(world, machine, Duration::from_millis(period_ms), 40 * SECOND);
+        }
+        let mut most = None;
+        for _ in 0..40 {
+            sleep(SECOND).await;
+            most = most.max(slowdown().await);
+        }
+        assert!(most >= Some(2), "the run has not slowed down");
+        sleep(40 * SECOND).await;
+        assert_eq!(slowdown().await, None);
+        members = sizes(world).await;
+        machines[7].end(Fate::Vanished);
+        assert!(recovery(world).await < 10 * SECOND);
+    });
+    assert_eq!(members, [40], "the members have changed");
 }
 
 #[test]

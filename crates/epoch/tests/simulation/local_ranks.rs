@@ -1,4 +1,4 @@
-//! A machine's ranks: the real exchange over real plans, with stand-in neurons, on a network that can be cut.
+//! A machine's ranks: the real exchange over real plans, with mock neurons, on a network that can be cut.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
@@ -13,6 +13,7 @@ use ranvier_plan::Rank;
 use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
+use crate::coupled::Values;
 use crate::machines::{Fate, Machine};
 use crate::neurons::{Neurons, word};
 use crate::rank::SimulatedRank;
@@ -94,6 +95,7 @@ impl RunningRanks {
                     .outbound
                     .iter()
                     .map(|channel| channel.to)
+                    .chain(routes.outbound_values.iter().chain(&routes.inbound_values).map(|it| it.peer))
                     .chain(neighbours.clone())
                     .chain(keeper)
                     .collect(),
@@ -137,6 +139,9 @@ impl RunningRanks {
             for ((receiver, neurons), past) in moves.outgoing.into_iter().zip(pasts) {
                 let mut state = before.state_of(world, &neurons);
                 state.in_flight.retain(|_| world.bug != Some(Bug::ForgetTail));
+                if world.bug == Some(Bug::ForgetValuesInFlight) {
+                    state.states.iter_mut().for_each(Values::remove_from);
+                }
                 let frames = Migration::frames(postcard::to_stdvec(&(state, past)).unwrap().into(), true);
                 worker.leaving.extend(frames.map(|frame| (receiver, frame)));
             }
@@ -271,6 +276,7 @@ impl RunningRanks {
         worker.windows.is_short_of_room = worker.kept.is_short_of_room();
         worker.kept.publish_ahead(&mut worker.exchange);
         worker.hear_others();
+        worker.exchange_values(world);
         let is_impatient = world.bug == Some(Bug::StepOnPartialInput) && worker.idle_ticks > 21;
         // Fewer neurons take their steps sooner.
         let waiting: usize = worker.all_waiting().map(|it| it.neurons.states.len()).sum();
@@ -291,6 +297,7 @@ impl RunningRanks {
         loop {
             worker.join_the_waiting(world, machine);
             worker.follow_instructions(world, self.assignment.epoch);
+            worker.exchange_values(world);
             let step = worker.neurons.step;
             worker.flush_for_handover(world, machine);
             if !worker.has_caught_up() {

@@ -241,7 +241,7 @@ fn so_is_one_that_can_read_all_of_a_part_but_its_middle() {
     assert!(recovers_in_spite_of(Handicap::CannotReadBytes(10, 20)), "it waits");
 }
 
-/// At these latencies some trials just pass, and others just fail.
+/// At these latencies some self-tests just pass, and others just fail.
 #[test]
 fn a_store_that_is_slow_or_flaky_for_all_evicts_and_deposes_nobody() {
     let slow = [1000, 2000, 3000, 4000].map(|latency_ms| Weather { latency_ms, ..Weather::default() });

@@ -5,6 +5,7 @@
 //! `SCHEDULES=1000000` runs more of them.
 
 mod auditor;
+mod coupled;
 mod datagrams;
 mod delays;
 mod detection;

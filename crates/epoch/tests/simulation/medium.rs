@@ -98,7 +98,7 @@ pub enum Handicap {
     CannotWrite,
     /// It can tell what there is, but not what is in it.
     CannotRead,
-    /// Its reads of state and of trials hang, as if only those were too large for its path.
+    /// Its reads of state and of self-tests hang, as if only those were too large for its path.
     CannotLoad,
     /// Its reads of state fail, and no others.
     CannotReadState,

@@ -1,4 +1,4 @@
-//! A stand-in for the engine that forgives nothing: a neuron's state is a hash of all that it ever heard, and when.
+//! A mock engine that forgives nothing: a neuron's state is a hash of all that it ever heard, and when.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,6 +9,8 @@ use fastrand::Rng;
 use ranvier_epoch::Experiment;
 use ranvier_model::{ElementType, Model, Network, NeuronId, NeuronStates, Spike, StateColumn, Step, Value};
 use serde_json::json;
+
+use crate::coupled::Values;
 
 /// A few small populations, joined at random by short and long delays.
 pub fn experiment(rng: &mut Rng) -> Experiment {
@@ -64,13 +66,21 @@ pub struct Neurons {
     /// A parameter that a script can edit. It is not saved.
     pub bias: u64,
     heard: BTreeMap<Step, Vec<NeuronId>>,
+    pub values: Values,
 }
 
 impl Neurons {
     /// In their state at time 0. At any other step they must be loaded.
     pub fn new(network: &Arc<Network>, owned: &[Range<NeuronId>], step: Step) -> Self {
         let states = owned.iter().cloned().flatten().map(|neuron| (neuron, u64::from(neuron))).collect();
-        Self { network: network.clone(), step, states, bias: 0, heard: BTreeMap::new() }
+        Self {
+            network: network.clone(),
+            step,
+            states,
+            bias: 0,
+            heard: BTreeMap::new(),
+            values: Values::default(),
+        }
     }
 
     /// Takes the states of those neurons that are its own.
@@ -79,6 +89,9 @@ impl Neurons {
         for (neuron, bytes) in values {
             self.states.entry(neuron).and_modify(|state| *state = u64::from_le_bytes(*bytes));
         }
+        saved
+            .iter()
+            .for_each(|it| self.values.load(self.step, it, |neuron| self.states.contains_key(&neuron)));
     }
 
     /// Takes over `others`, and forgets all that it has heard, as an engine does then.
@@ -91,8 +104,22 @@ impl Neurons {
         spikes.iter().for_each(|spike| self.heard.entry(spike.step).or_default().push(spike.neuron));
     }
 
-    /// Each spike acts at the earliest step that the lookahead allows, so none can be late unnoticed.
+    /// The value of one of its neurons with this `stamp`. That of its last step changes with an edit.
+    pub fn value(&self, stamp: Step, neuron: NeuronId) -> f64 {
+        if stamp == self.step {
+            (hash(self.states[&neuron] ^ self.bias) >> 12) as f64
+        } else {
+            self.values.own.get(&(stamp, neuron)).copied().unwrap_or_default()
+        }
+    }
+
+    /// Each spike and each value acts at the earliest step that the lookahead allows, so none can be late unnoticed.
     pub fn take_step(&mut self) -> Vec<Spike> {
+        if self.network.is_coupled() {
+            let present =
+                self.states.keys().map(|&neuron| ((self.step, neuron), self.value(self.step, neuron)));
+            self.values.own.extend(Vec::from_iter(present));
+        }
         self.step += 1;
         let mut inputs = vec![0u64; self.network.populations.len()];
         for projection in &self.network.projections {
@@ -108,7 +135,9 @@ impl Neurons {
         }
         let mut fired = Vec::new();
         for (&neuron, state) in &mut self.states {
-            *state = hash(*state ^ self.bias ^ inputs[self.network.population_of(neuron)]);
+            let input = inputs[self.network.population_of(neuron)]
+                ^ self.values.input(&self.network, self.step, neuron);
+            *state = hash(*state ^ self.bias ^ input);
             if state.is_multiple_of(5) {
                 fired.push(Spike { step: self.step, neuron });
             }
@@ -136,6 +165,7 @@ impl Neurons {
             let values: Vec<u8> =
                 self.states.range(neurons.clone()).flat_map(|(_, state)| state.to_le_bytes()).collect();
             let mut columns = vec![StateColumn::of_values("hash", ElementType::U64, values)];
+            columns.extend(self.values.save(&self.network, self.step, neurons));
             if ballast_bytes > 0 {
                 let (lengths, zeros) =
                     (neurons.clone().map(|_| ballast_bytes as u32 / 4), neurons.len() * ballast_bytes);
@@ -147,7 +177,7 @@ impl Neurons {
     }
 }
 
-fn hash(word: u64) -> u64 {
+pub fn hash(word: u64) -> u64 {
     Rng::with_seed(word).u64(..)
 }
 

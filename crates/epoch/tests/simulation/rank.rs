@@ -1,4 +1,4 @@
-//! One rank with stand-in neurons, and the real parts that do no I/O.
+//! One rank with mock neurons, and the real parts that do no I/O.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,6 +11,7 @@ use ranvier_plan::{Rank, has_neuron, neurons_among, neurons_without};
 use ranvier_store::{RankOutput, SavedState};
 use tokio::time::Instant;
 
+use crate::coupled::value_sources;
 use crate::machines::Machine;
 use crate::neurons::{Neurons, edited};
 use crate::steering::Word;
@@ -168,6 +169,7 @@ impl SimulatedRank {
     }
 
     pub fn begin_exchange(&mut self, most_bytes: usize) {
+        self.exchange.subscribe(&value_sources(&self.neurons.network, &self.neurons.states));
         self.neurons.hear(&self.fired);
         let mut kept =
             std::mem::take(self.waiting.as_mut().map_or(&mut self.kept, |waiting| &mut waiting.kept));
@@ -233,6 +235,27 @@ impl SimulatedRank {
         self.exchange.take_received(&mut heard);
         self.kept.note_received(&heard, &[]);
         self.neurons.hear(&heard);
+    }
+
+    /// Publishes its values as far as they are final, and takes in those that have come.
+    pub fn exchange_values(&mut self, world: &World) {
+        let Self { exchange, neurons, windows, .. } = self;
+        if !exchange.carries_values() {
+            return;
+        }
+        let is_final =
+            !windows.may_be_edited_at(neurons.step) || world.bug == Some(Bug::PublishValuesTooSoon);
+        if let Some(through) = neurons.step.checked_sub((!is_final).into()) {
+            exchange.publish_values(through, |_, stamp, own, values| {
+                values.extend(own.iter().map(|&neuron| neurons.value(stamp, neuron)))
+            });
+        }
+        let sources = value_sources(&neurons.network, &neurons.states);
+        exchange.take_values(neurons.step, |values| {
+            if world.bug != Some(Bug::IgnoreValues) {
+                neurons.values.receive(&sources, values);
+            }
+        });
     }
 
     pub fn follow_instructions(&mut self, world: &World, epoch: u64) {

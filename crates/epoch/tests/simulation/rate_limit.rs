@@ -1,4 +1,4 @@
-//! Whether a run passes its rate limit, where windows also follow the clock. The stand-in fires at about 2,000 Hz.
+//! Whether a run passes its rate limit, where windows also follow the clock. A mock neuron fires at about 2,000 Hz.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -75,7 +75,7 @@ fn a_run_is_stopped_as_soon_as_its_interval_has_too_many_spikes() {
 /// The steps of 500 ms in the [`coarse_experiment`].
 const STRETCH: Step = 100;
 
-/// The usual stand-in with steps of 5 ms, so that it fires at about 40 Hz. Its limit only makes the ranks count.
+/// The usual mock neurons with steps of 5 ms, so that they fire at about 40 Hz. The limit only makes the ranks count.
 fn coarse_experiment(rng: &mut Rng) -> Experiment {
     let usual = experiment(rng);
     let mut tree: serde_json::Value = serde_json::from_str(&usual.model.to_json()).unwrap();

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::auditor::{Promise, read_live};
+use crate::coupled::coupled_experiment;
 use crate::datagrams::HintFaults;
 use crate::machines::{Fate, Machine};
 use crate::medium::Weather;
@@ -180,6 +181,10 @@ pub const DRIFT: u64 = 7_000_000_000;
 /// From this seed on the runs are as long, but a ring joins their neurons, and a window lasts through many faults and joins.
 pub const RARE_COMMITS: u64 = 20_000_000_000;
 
+/// In the schedules of these seeds, synapses read variables of their sources. They are otherwise like those of the seeds around them.
+pub const COUPLED: [Range<u64>; 2] =
+    [400_000_000..SHORT_WINDOWS, BY_CLOCK + 400_000_000..BY_CLOCK + SHORT_WINDOWS];
+
 /// How long all other schedules are.
 const USUAL_STEPS: Range<Step> = 60..120;
 
@@ -257,40 +262,39 @@ pub fn play_story<T>(
     if seed >= RARE_COMMITS {
         settings.window = WindowLength::fixed(physics.until / rng.u32(1..=4));
     }
-    simulate_with(
-        if drifts && seed < RARE_COMMITS { loose_experiment } else { experiment },
-        seed,
-        physics,
-        bug,
-        async |world| {
-            world.trace(format!("{physics:?}\n{settings:?}"));
-            world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
-            if seed.is_multiple_of(7) {
-                world.kept_spike_bytes.set(600);
-            }
-            if MEASURED.contains(&seed) {
-                *world.lateness.borrow_mut() = (0..5).map(|_| ms([0, 1, 3, 40][rng.usize(..4)])).collect();
-            }
-            let mut earlier_run = None;
-            if drifts {
-                world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));
-            } else if seed >= REPLACEMENTS {
-                earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
-            }
-            let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
-            let story = Story {
-                world: world.clone(),
-                rng,
-                settings,
-                changed: None,
-                reader,
-                remedies,
-                cuts_last: false,
-                moves_before_faults: seed >= RARE_COMMITS,
-            };
-            tell(story, earlier_run).await
-        },
-    )
+    let experiment = match seed {
+        DRIFT..RARE_COMMITS => loose_experiment,
+        _ if COUPLED.iter().any(|seeds| seeds.contains(&seed)) => coupled_experiment,
+        _ => experiment,
+    };
+    simulate_with(experiment, seed, physics, bug, async |world| {
+        world.trace(format!("{physics:?}\n{settings:?}"));
+        world.chunk_steps.set([1, 4, 16][seed as usize % 3]);
+        if seed.is_multiple_of(7) {
+            world.kept_spike_bytes.set(600);
+        }
+        if MEASURED.contains(&seed) {
+            *world.lateness.borrow_mut() = (0..5).map(|_| ms([0, 1, 3, 40][rng.usize(..4)])).collect();
+        }
+        let mut earlier_run = None;
+        if drifts {
+            world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));
+        } else if seed >= REPLACEMENTS {
+            earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
+        }
+        let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
+        let story = Story {
+            world: world.clone(),
+            rng,
+            settings,
+            changed: None,
+            reader,
+            remedies,
+            cuts_last: false,
+            moves_before_faults: seed >= RARE_COMMITS,
+        };
+        tell(story, earlier_run).await
+    })
 }
 
 fn change_outcome(machine: &Machine) -> Option<&'static str> {

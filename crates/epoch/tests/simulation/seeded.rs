@@ -117,7 +117,7 @@ fn a_run_begins_after_a_removal_and_a_power_cut() {
 }
 
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.
-fn play_all(seeds: Range<u64>, features: &[&str]) {
+pub fn play_all(seeds: Range<u64>, features: &[&str]) {
     let summarise = |seed| {
         let aftermath = play(seed, None);
         if let Some(breach) = aftermath.breaches.first() {

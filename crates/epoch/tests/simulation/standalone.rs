@@ -267,7 +267,7 @@ fn ranks_that_cannot_restart_end_the_run() {
 
 #[test]
 fn the_rate_limit_names_the_population() {
-    // The stand-in fires in one step of five, which is 2,000 Hz.
+    // A mock neuron fires in one step of five, which is 2,000 Hz.
     scenario(LAPTOP, async |world| {
         let machine = world
             .launch(&Settings { max_rate_hz: Some(1000.0), ..Settings::new(3000, WindowLength::fixed(30)) });

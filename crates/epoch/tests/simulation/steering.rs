@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::auditor::Promise;
 use crate::machines::Fate;
 use crate::neurons::{Neurons, Reference, edited, word};
 use crate::recovery::{CLUSTER, SECOND, settings};
-use crate::schedule::{BY_CLOCK, Fault, Story, play_story};
+use crate::schedule::{BY_CLOCK, COUPLED, Fault, Story, play_story};
 use crate::seeded::{number, seeds};
 use crate::world::{Aftermath, Bug, World, scenario};
 
@@ -40,7 +41,7 @@ impl ScriptInbox {
     }
 }
 
-/// The one parameter of the stand-in neurons.
+/// The one parameter of the mock neurons.
 #[derive(Clone)]
 struct Bias(u64);
 
@@ -218,6 +219,17 @@ fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<(u32, usize)>> {
 
 #[test]
 fn a_closed_loop_gets_the_same_replies_and_saves_each_input_once_whatever_befalls_its_machines() {
+    play_all(seeds(0, 2_000));
+}
+
+#[test]
+fn so_does_one_of_coupled_neurons_whose_values_the_edits_change() {
+    play_all(seeds(COUPLED[0].start, 1_000));
+    let mut seeds = COUPLED[0].start..COUPLED[0].start + 100;
+    assert!(seeds.any(|seed| !play(seed, Some(Bug::PublishValuesTooSoon)).breaches.is_empty()));
+}
+
+fn play_all(seeds: Range<u64>) {
     if let Some(seed) = number("SEED") {
         let aftermath = play(seed, None);
         println!("{}", aftermath.trace);
@@ -230,7 +242,7 @@ fn a_closed_loop_gets_the_same_replies_and_saves_each_input_once_whatever_befall
             .first()
             .map_or(Ok(aftermath.value), |breach| Err(format!("SEED={seed}: {breach:?}")))
     };
-    let outcomes: Vec<_> = seeds(0, 2_000).into_par_iter().map(outcome).collect();
+    let outcomes: Vec<_> = seeds.into_par_iter().map(outcome).collect();
     let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
     assert!(failures.is_empty(), "{} failed: {:#?}", failures.len(), &failures[..failures.len().min(10)]);
     let counts = || outcomes.iter().flatten().flatten();

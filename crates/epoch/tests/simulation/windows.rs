@@ -388,6 +388,26 @@ fn a_run_gets_ahead_although_each_job_is_killed_before_its_window_would_end() {
 }
 
 #[test]
+fn a_first_job_that_knows_its_time_limit_commits_once_and_shortly_before_it() {
+    for machines in [1, 3] {
+        scenario(Physics { until: 1_000_000, ..QUICK }, async |world| {
+            let window = WindowLength { steps: None, time: Some(100 * SECOND) };
+            let killed_at = Some(tokio::time::Instant::now() + 90 * SECOND);
+            let settings = Settings { window, killed_at, until: 1_000_000, ..by_clock(machines) };
+            (0..machines).for_each(|_| _ = world.launch(&settings));
+            // Such a window stands for a save of 20 s.
+            sleep(25 * SECOND).await;
+            assert_eq!(world.committed(), 0);
+            sleep(20 * SECOND).await;
+            let committed = world.committed();
+            sleep(45 * SECOND).await;
+            world.alive().iter().for_each(|machine| machine.end(Fate::Killed));
+            assert!(committed > world.auditor.furthest.get() / 4 && world.committed() == committed);
+        });
+    }
+}
+
+#[test]
 fn and_each_job_after_the_first_commits_a_good_part_of_its_steps() {
     for machines in [1, 3] {
         scenario(Physics { until: 1_000_000, ..QUICK }, async |world| {

@@ -60,6 +60,12 @@ pub enum Bug {
     ForgetEdits,
     /// They answer a query without waiting for the spikes of the last steps.
     AnswerOnPartialInput,
+    /// Coupled ranks take no notice of the values that arrive.
+    IgnoreValues,
+    /// A rank hands its neurons over without their values in flight.
+    ForgetValuesInFlight,
+    /// Steered ranks publish the values of a step at which an edit may still come.
+    PublishValuesTooSoon,
     /// The planner panics as often as [`World::planning_panics`] says.
     PanicInPlanning,
 }

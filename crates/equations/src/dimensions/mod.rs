@@ -210,7 +210,7 @@ impl<'a> Checker<'a> {
             }
             (
                 "+" | "-" | "%" | "min" | "max" | "clip" | "abs" | "floor" | "ceil" | "int" | "previous"
-                | "sum",
+                | "sum" | "first_sum",
                 _,
             ) => self.common(origin, function, arguments)?,
             _ => self.function(origin, function, arguments)?,

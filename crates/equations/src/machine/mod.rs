@@ -58,6 +58,10 @@ pub enum Slot {
     EventStep,
     /// A variable of a synapse's target, as the synapse sees it then.
     OfTarget(usize),
+    /// A variable of a synapse's source, likewise.
+    OfSource(usize),
+    /// The sum with this number, over all synapses of a projection onto one target.
+    Sum(usize),
     /// What a routine gives back.
     Result,
     /// NaN if an event has found or left a variable of a synapse without a valid value, and any other number if not.

@@ -7,8 +7,9 @@ mod synaptic;
 
 pub use self::exact::{exact, exponential_euler, have_fixed_coefficients};
 pub use self::rkf45::{Attempt, attempt, attempt_whole_step};
-pub use self::runge_kutta::{EULER, HEUN, MIDPOINT, RK4};
-use crate::error::TextLocation;
+use self::runge_kutta::{EULER, HEUN, MIDPOINT, RK4};
+use crate::definition::SolverMethod;
+use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id, Substitution};
 use crate::machine::Slot;
 use crate::system::System;
@@ -32,18 +33,33 @@ pub struct Ode<'a> {
     pub is_held: bool,
 }
 
+/// The values of some `odes` after one step without substeps.
+pub fn whole_step(graph: &mut Graph, odes: &Odes, method: SolverMethod) -> Result<Vec<Id>> {
+    Ok(match method {
+        SolverMethod::Exact => exact(graph, odes)?,
+        SolverMethod::ExponentialEuler => exponential_euler(graph, odes)?,
+        SolverMethod::Rk2 => MIDPOINT.step(graph, odes),
+        SolverMethod::Heun => HEUN.step(graph, odes),
+        SolverMethod::Rk4 => RK4.step(graph, odes),
+        SolverMethod::Euler | SolverMethod::Rkf45 => EULER.step(graph, odes),
+    })
+}
+
 impl<'a> Odes<'a> {
     pub fn of(graph: &mut Graph, system: &System<'a>) -> Self {
         let equations = system.variables.iter().enumerate().filter_map(|(variable, of)| {
             let is_held = of.is_held && system.refractory.is_some();
             Some(Ode { origin: of.origin, variable, value: of.value, slope: of.derivative?, is_held })
         });
-        let mut equations: Vec<_> = equations.collect();
+        Self::new(graph, equations.collect(), system.not_refractory, system.dt_ms)
+    }
+
+    pub fn new(graph: &mut Graph, mut equations: Vec<Ode<'a>>, not_refractory: Id, dt_ms: f64) -> Self {
         // No solver is exact to the last bit, so its divisions and functions may be replaced by quicker ones.
         let slopes = graph.with_rough_divisions(&Vec::from_iter(equations.iter().map(|ode| ode.slope)));
         let slopes = graph.with_fused_functions(&slopes);
         equations.iter_mut().zip(slopes).for_each(|(ode, slope)| ode.slope = slope);
-        Self { equations, not_refractory: system.not_refractory, dt_ms: system.dt_ms }
+        Self { equations, not_refractory, dt_ms }
     }
 
     fn values(&self) -> Vec<Id> {

@@ -1,10 +1,12 @@
 //! One step of a neuron, in NEST's order: solve the equations, add the input, run the update, test the threshold.
 
+mod decay;
 mod neuron;
 mod shared;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::decay::StepDecay;
 use self::neuron::SymbolicNeuron;
 pub use self::neuron::refractory_step_of;
 use crate::codegen::SlotUpdates;
@@ -87,13 +89,22 @@ impl StepOutcome {
 /// The name and the initial value of a part of the state that is none of the model's own variables.
 pub type HiddenVariable = (&'static str, f64);
 
-/// The programs of a [`StepRoutine`], and the name and initial value of each part of the state that follows the model's variables.
+/// A step, before it becomes instructions.
+pub struct SymbolicStep {
+    /// Those of a [`StepRoutine`].
+    pub programs: [SlotUpdates; PROGRAMS],
+    /// The parts of the state that follow the model's variables.
+    pub hidden: Vec<HiddenVariable>,
+    /// See [`Compiled::decays`](crate::Compiled::decays).
+    pub decays: Vec<Option<StepDecay>>,
+}
+
 pub fn programs(
     graph: &mut Graph,
     system: &System,
     definition: &Definition,
     usage: Usage,
-) -> Result<([SlotUpdates; PROGRAMS], Vec<HiddenVariable>)> {
+) -> Result<SymbolicStep> {
     let odes = Odes::of(graph, system);
     let method = if needs_no_substeps(definition, usage) { SolverMethod::Exact } else { definition.method };
     let is_adaptive = method == SolverMethod::Rkf45 && !odes.equations.is_empty();
@@ -148,6 +159,9 @@ pub fn programs(
     }
     let [_, after_step] = update_in_parts(neuron.graph, system, definition);
     neuron.run(&after_step);
+    let is_whole_step = takes_sums && !is_adaptive;
+    let decay_of = |(nth, &new)| StepDecay::of(neuron.graph, system, nth, new).filter(|_| is_whole_step);
+    let decays = neuron.values.iter().enumerate().map(decay_of).collect();
     let counted = definition.reset_within_step.then(|| neuron.graph.slot(locals.spikes));
     let mut result = neuron.finish_step(counted);
     if is_adaptive {
@@ -162,7 +176,11 @@ pub fn programs(
         let end_of_step = graph.add(time, system.dt_ms);
         arrival = arrivals_one_by_one(graph, system, end_of_step, &mut begin);
     }
-    Ok((with_previous_values(graph, system, [begin, substep, arrival, end]), hidden))
+    Ok(SymbolicStep {
+        programs: with_previous_values(graph, system, [begin, substep, arrival, end]),
+        hidden,
+        decays,
+    })
 }
 
 /// The programs of [`Compiled::early_input`](crate::Compiled::early_input), for a state of `state_len` numbers.
@@ -257,14 +275,7 @@ fn solved<'a>(
     odes: &Odes,
     method: SolverMethod,
 ) -> Result<SymbolicNeuron<'a>> {
-    let values = match method {
-        SolverMethod::Exact => solvers::exact(graph, odes)?,
-        SolverMethod::ExponentialEuler => solvers::exponential_euler(graph, odes)?,
-        SolverMethod::Rk2 => solvers::MIDPOINT.step(graph, odes),
-        SolverMethod::Heun => solvers::HEUN.step(graph, odes),
-        SolverMethod::Rk4 => solvers::RK4.step(graph, odes),
-        SolverMethod::Euler | SolverMethod::Rkf45 => solvers::EULER.step(graph, odes),
-    };
+    let values = solvers::whole_step(graph, odes, method)?;
     let mut neuron = SymbolicNeuron::new(graph, system);
     neuron.previous = neuron.values.clone();
     for (ode, value) in odes.equations.iter().zip(neuron.evaluate(&values)) {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::SynapseDefinition;
 use super::holders::{Dependencies, Timing};
 use super::lowering::{Holder, Lowering};
+use super::passes::SynapsePasses;
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
 use crate::machine::{Routine, Slot};
@@ -19,7 +20,7 @@ use crate::syntax;
 pub struct EventRoutines {
     /// Sets the variables for time 0, when `w` has its first value.
     pub initialize: Routine,
-    /// Its [`Slot::Result`] is the weight that is passed on.
+    /// Its [`Slot::Result`] is the weight that is passed on, if any is.
     pub on_pre: Routine,
     /// `None` if the model has no such statements.
     pub on_post: Option<Routine>,
@@ -29,6 +30,8 @@ pub struct EventRoutines {
     pub idle: Routine,
     /// `None` unless `w` has a derivative.
     pub drifting: Option<DriftingWeight>,
+    /// What all synapses do together, on a clock.
+    pub passes: SynapsePasses,
 }
 
 /// What it takes to read and to set a weight that changes between events.
@@ -83,6 +86,7 @@ impl SynapseDefinition {
         model: &mut Lowering<'a, '_>,
         add_to: &mut Option<String>,
     ) -> Result<EventRoutines> {
+        let passes_on = self.passes_on()?;
         let (origin, weight) = (TextLocation::field("equations", &self.equations), model.weight);
         let advanced = model.advanced(model.is_learning)?;
         let mut event = |nth: usize| {
@@ -90,7 +94,7 @@ impl SynapseDefinition {
             let origin = TextLocation::field(name, text);
             let before = model.found_by([Holder::Source, Holder::Target, Holder::Synapse][nth], &advanced);
             let (values, passed) = model.statements(origin, before.clone(), add_to)?;
-            let passed = (nth == 0).then(|| (Slot::Result, passed.unwrap_or(values[weight])));
+            let passed = (nth == 0 && passes_on).then(|| (Slot::Result, passed.unwrap_or(values[weight])));
             let updates = model.event(&before, &values).into_iter().chain(passed).collect();
             let is_needed = nth == 0 || !syntax::statements(origin)?.is_empty();
             is_needed.then(|| model.routine(origin, updates)).transpose()
@@ -116,6 +120,7 @@ impl SynapseDefinition {
             on_pre,
             on_post,
             on_modulator,
+            passes: model.pass_routines(&advanced)?,
         })
     }
 
@@ -178,10 +183,10 @@ impl SynapseDefinition {
     /// The variables after the statements for time 0.
     fn initial_values<'a>(&'a self, model: &mut Lowering<'a, '_>) -> Result<Vec<Id>> {
         let zero = model.scope.graph.constant(0.0);
+        let is_in_record = |nth: usize| model.holders[nth] == Holder::Synapse || model.is_initialised(nth);
         let variables = model.variables.iter().enumerate();
-        let start = Vec::from_iter(
-            variables.map(|(nth, it)| if model.holders[nth] == Holder::Synapse { it.value } else { zero }),
-        );
+        let start =
+            Vec::from_iter(variables.map(|(nth, it)| if is_in_record(nth) { it.value } else { zero }));
         Ok(model.statements(TextLocation::field("initial", &self.initial), start, &mut None)?.0)
     }
 }

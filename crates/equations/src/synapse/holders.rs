@@ -31,6 +31,8 @@ pub struct Dependencies<'a> {
     uses: Vec<Uses<'a>>,
     /// All that `on_pre` reads.
     pub read_by_on_pre: Names<'a>,
+    /// All that a pass reads or sets.
+    pub in_passes: Names<'a>,
     /// Those names that are parameters whose values may change in the course of a run.
     changeable: Names<'a>,
     /// Whether any variable is an item of a list. Its name is then not the one in the texts.
@@ -39,12 +41,14 @@ pub struct Dependencies<'a> {
 
 impl<'a> Dependencies<'a> {
     /// Those of a `definition` with these `equations` and `variables`. Parameters with the `fixed_names` cannot change.
+    /// If it `takes_steps`, its clock-driven equations belong to a pass.
     pub fn new(
         definition: &'a SynapseDefinition,
         equations: &[Equation<'a>],
         variables: &[String],
         usage: Usage,
         fixed_names: &[String],
+        takes_steps: bool,
     ) -> Result<Self> {
         let named = BTreeMap::from_iter(equations.iter().filter_map(|it| match &it.kind {
             EquationKind::Subexpression(value) => Some((it.name.name, value)),
@@ -73,6 +77,21 @@ impl<'a> Dependencies<'a> {
                 }
             }
         }
+        let mut in_passes = Names::new();
+        for equation in equations {
+            if let EquationKind::Differential(value) | EquationKind::Subexpression(value) = &equation.kind
+                && (equation.flags.summed || equation.flags.clock_driven && takes_steps)
+            {
+                in_passes.insert(equation.name.name);
+                add_names(value, &named, &mut in_passes);
+            }
+        }
+        for (field, text) in definition.pass_statements() {
+            for statement in syntax::statements(TextLocation::field(field, text))? {
+                in_passes.insert(statement.target.name);
+                add_names(&statement.value, &named, &mut in_passes);
+            }
+        }
         let is_changeable = |name: &&str| {
             // An item of a list, such as `g[k]`, may be written `g_1`.
             let is_list_or_item = |declared: &str| match declared.split_once('[') {
@@ -88,10 +107,10 @@ impl<'a> Dependencies<'a> {
         let changeable =
             uses.iter().flat_map(|it| it.in_statements.iter().copied()).filter(is_changeable).collect();
         let has_lists = equations.iter().any(|it| it.name.index.is_some());
-        Ok(Self { uses, read_by_on_pre, changeable, has_lists })
+        Ok(Self { uses, read_by_on_pre, in_passes, changeable, has_lists })
     }
 
-    /// The holder of each variable of a `model`. The `of_target` are the names of the target's own variables, and `after_post`
+    /// The holder of each variable of a `model`. The `of_target` are the names of the two neurons' own variables, and `after_post`
     /// gives the variables after the statements of `on_post`.
     pub fn holders(
         &self,
@@ -104,7 +123,11 @@ impl<'a> Dependencies<'a> {
             let (uses, slope) = (&self.uses[nth], model.variables[nth].derivative);
             let is_drawn =
                 slope.is_some_and(|it| model.scope.graph.reads(it, |it| matches!(it, Slot::Parameter(_))));
-            let is_candidate = nth != model.weight && !is_drawn && !self.has_lists;
+            let is_candidate = nth != model.weight
+                && !is_drawn
+                && ["rand", "randn"].iter().all(|it| !uses.in_statements.contains(it))
+                && !self.has_lists
+                && !self.in_passes.contains(&*model.variables[nth].name);
             match uses.is_assigned {
                 [false, false, false] if slope.is_none() => Holder::Synapse,
                 [_, false, false]

@@ -19,6 +19,23 @@ pub enum Holder {
     Target,
 }
 
+/// What one pass makes of the variables that it finds.
+#[derive(Clone)]
+pub struct PassEffect<'a> {
+    pub origin: TextLocation<'a>,
+    /// The new value of each variable.
+    pub values: Vec<Id>,
+    /// The [`Slot::Sum`]s that the targets read afterwards.
+    pub summed: Vec<Id>,
+}
+
+/// The effects of all passes of a model.
+#[derive(Clone, Default)]
+pub struct PassEffects<'a> {
+    pub step: Option<PassEffect<'a>>,
+    pub periodic: Vec<PassEffect<'a>>,
+}
+
 pub struct Lowering<'a, 'b> {
     pub scope: Scope<'a, 'b>,
     pub variables: Vec<StateVariable<'a>>,
@@ -29,9 +46,15 @@ pub struct Lowering<'a, 'b> {
     pub weight: usize,
     pub bounds: [Option<f64>; 2],
     pub is_learning: bool,
+    /// The variables of which each synapse is given its own value at time 0. The statements for that time leave those alone.
+    pub initialised: &'a [&'a str],
     /// From this item on, the scope's parameters are the variables of the target.
     pub first_item: usize,
+    /// From this one on, they are those of the source.
+    pub first_of_source: usize,
     pub dt_ms: f64,
+    /// What it does on a clock.
+    pub passes: PassEffects<'a>,
 }
 
 impl<'a> Lowering<'a, '_> {
@@ -95,6 +118,11 @@ impl<'a> Lowering<'a, '_> {
         slopes.any(|slope| self.scope.graph.reads(slope, |slot| slot == Slot::State(self.weight)))
     }
 
+    /// Whether the `nth` variable is [`initialised`](Self::initialised).
+    pub fn is_initialised(&self, nth: usize) -> bool {
+        self.initialised.contains(&&*self.variables[nth].name)
+    }
+
     fn elapsed_steps(&mut self) -> Id {
         let graph = &mut *self.scope.graph;
         let [now, last] = [Slot::EventStep, Slot::State(self.variables.len())].map(|slot| {
@@ -127,6 +155,7 @@ impl<'a> Lowering<'a, '_> {
                 for (variable, value) in lowered? {
                     let value = self.given(&values, value);
                     values[variable] = match origin.part {
+                        DefinitionPart::Field("initial") if self.is_initialised(variable) => continue,
                         _ if variable != self.weight => value,
                         DefinitionPart::Field("initial") => {
                             return here
@@ -140,7 +169,8 @@ impl<'a> Lowering<'a, '_> {
             }
             if origin.part != DefinitionPart::Field("on_pre") || passed.is_some() {
                 let problem = "a synapse passes on one weight, and only when its source fires";
-                return here.refuse(problem, "keep one such statement, in on_pre");
+                let fix = "keep one such statement, in on_pre; a receptor can add it to several variables, as in \"g += weight; v += weight/2\"";
+                return here.refuse(problem, fix);
             }
             let Some(term) =
                 (if is_foreign { addition_to_target(&statement) } else { Some(&statement.value) })
@@ -196,7 +226,12 @@ impl<'a> Lowering<'a, '_> {
 
     /// An event that finds the variables as they are `before`. It leaves those of the synapse as they are `after`, and sets the clock.
     pub fn event(&mut self, before: &[Id], after: &[Id]) -> SlotUpdates {
-        let now = self.scope.graph.slot(Slot::EventStep);
+        let mut now = self.scope.graph.slot(Slot::EventStep);
+        if self.passes.step.is_some() {
+            // The pass before a step may have shown the synapse an event of its target that is half a step later.
+            let clock = self.scope.graph.slot(Slot::State(after.len()));
+            now = self.scope.graph.max(now, clock);
+        }
         let validity = self.validity(before, after).map(|it| (Slot::Validity, it));
         let clock = self.has_clock.then_some((Slot::State(after.len()), now));
         self.held_by(Holder::Synapse, after).into_iter().chain(clock).chain(validity).collect()
@@ -204,7 +239,7 @@ impl<'a> Lowering<'a, '_> {
 
     /// A number that is NaN just if a variable of the synapse is NaN or `w` is infinite, `before` an event or `after` it. Stored values have
     /// been checked already, so it is `None` if the event only keeps those or sets constants.
-    fn validity(&mut self, before: &[Id], after: &[Id]) -> Option<Id> {
+    pub fn validity(&mut self, before: &[Id], after: &[Id]) -> Option<Id> {
         use Operation::{Abs, Add, Divide, Max, Min, Multiply, Negate, Subtract};
         let (graph, mut checked) = (&mut *self.scope.graph, BTreeSet::new());
         let can_be_infinite = self.bounds.contains(&None);
@@ -249,6 +284,13 @@ impl<'a> Lowering<'a, '_> {
             match slot {
                 Slot::Time | Slot::StepStart => _ = substitution.insert(id, time),
                 Slot::Parameter(item) if item < self.first_item => {}
+                Slot::Parameter(item) if item >= self.first_of_source => {
+                    if part != "on_pre" {
+                        let fix = "read it in on_pre or in update, and keep it in a variable";
+                        return origin.refuse(format!("{part} cannot read a variable of the source"), fix);
+                    }
+                    substitution.insert(id, graph.slot(Slot::OfSource(item - self.first_of_source)));
+                }
                 Slot::Parameter(item)
                     if matches!(part, "on_pre" | "on_post" | "post_update" | "post_event") =>
                 {
@@ -259,13 +301,19 @@ impl<'a> Lowering<'a, '_> {
                     return origin.refuse(format!("{part} cannot read a variable of the target"), fix);
                 }
                 Slot::State(_) | Slot::EventStep => {}
+                Slot::Uniform(_) if part == "on_pre" => {}
+                Slot::Sum(_) => {
+                    let fix = "take it in periodic statements, and keep it in a variable";
+                    return origin.refuse(format!("{part} cannot use a sum over the target's synapses"), fix);
+                }
                 Slot::Local(_) => {
                     let fix = "remove previous() and (constant over dt)";
                     return origin.refuse("a synapse changes at events, and takes no steps", fix);
                 }
                 _ => {
-                    let fix = "draw a parameter for each synapse, or use bernoulli_synapse";
-                    return origin.refuse("a synapse cannot draw random numbers", fix);
+                    let fix =
+                        "draw them in on_pre or in periodic statements, or draw a parameter for each synapse";
+                    return origin.refuse(format!("{part} cannot draw random numbers"), fix);
                 }
             }
         }
@@ -293,7 +341,7 @@ impl<'a> Lowering<'a, '_> {
         self.scope.graph.substitute(value, &now)
     }
 
-    fn bounded(&mut self, weight: Id) -> Id {
+    pub fn bounded(&mut self, weight: Id) -> Id {
         let raised = self.bounds[0].map_or(weight, |least| self.scope.graph.max(weight, least));
         self.bounds[1].map_or(raised, |greatest| self.scope.graph.min(raised, greatest))
     }

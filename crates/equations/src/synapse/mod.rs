@@ -1,20 +1,25 @@
-//! Synapse models. A synapse changes only at events, and its differential equations are solved exactly between them.
+//! Synapse models. A synapse changes at events, and its differential equations are solved exactly between them. What cannot be
+//! done in that way is done by [`passes`] over all synapses, on a clock.
 //!
 //! Each kind of event becomes one program, which first brings the variables from the last event to this one. A model has those
 //! programs in two forms: one for synapses that hold all their variables, and a [`SharedForm`] in which neurons hold some.
 
 mod between;
+mod clocked;
 mod events;
 mod holders;
 mod lowering;
+mod passes;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::clocked::SummedVariable;
 pub use self::events::{DriftingWeight, EventRoutines, SharedForm, SharedVariables};
 use self::holders::Dependencies;
 use self::lowering::{Holder, Lowering};
+pub use self::passes::{Sweep, SynapsePass, SynapsePasses};
 use crate::compiled::Requirement;
-use crate::definition::{Definition, Parameter, Usage};
+use crate::definition::{Definition, Parameter, SolverMethod, Usage};
 use crate::dimensions::KnownUnits;
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::Graph;
@@ -25,9 +30,11 @@ use crate::units::Dimension;
 
 /// A name that ends with this is a variable or a parameter of the synapse's target.
 pub const OF_TARGET: &str = "_post";
+/// The same for its source.
+pub const OF_SOURCE: &str = "_pre";
 /// Names that mean something in a neuron, or in Brian's synapses, with what to do without them.
 const UNAVAILABLE: [(&[&str], &str); 3] = [
-    (&["i", "j", "N", "N_incoming", "N_outgoing"], "use a parameter, which may be drawn for each synapse"),
+    (&["i", "j", "N", "N_outgoing"], "use a parameter, which may be drawn for each synapse"),
     (&["lastupdate"], "declare \"last : ms\", and end the statements with \"last = t\""),
     (&["I_stim", "not_refractory"], "use a variable of the target, as in V_m_post"),
 ];
@@ -37,6 +44,12 @@ const UNAVAILABLE: [(&[&str], &str); 3] = [
 pub struct SynapseDefinition {
     /// Differential equations, named expressions and further variables. One variable is the weight `w`.
     pub equations: String,
+    /// How the `(clock-driven)` ones are solved. By default that is done exactly where it can be, and else by Euler's method.
+    pub method: Option<SolverMethod>,
+    /// Statements that all synapses run in every step, after those equations.
+    pub update: String,
+    /// Statements that they all run at longer intervals. The caller knows when.
+    pub periodic: Vec<String>,
     /// The statements for a spike of the source...
     pub on_pre: String,
     /// ...for an event of the target...
@@ -74,8 +87,16 @@ pub struct CompiledSynapse {
     pub target_variables: Vec<TargetVariable>,
     /// For each of those, whether `on_pre` mentions it. The target must then keep its values of the last steps.
     pub is_read_by_on_pre: Vec<bool>,
+    /// What each [`Slot::OfSource`] holds.
+    pub source_variables: Vec<ReadOfSource>,
+    /// Whether nothing happens at any event, so that its passes are all that it does.
+    pub ignores_spikes: bool,
     /// The variable of the target that `on_pre` adds to, if it names one.
     pub added_to: Option<String>,
+    /// Whether a spike of the source passes any weight on.
+    pub passes_on: bool,
+    /// The variables of the target that get sums over its synapses.
+    pub summed: Vec<SummedVariable>,
     /// What the parameters must meet.
     pub requirements: Vec<Requirement>,
     /// The names that decide what a saved state means: all but those that only statements and requirements mention.
@@ -96,6 +117,13 @@ impl CompiledSynapse {
     /// Its shared form, if synapses have that from time 0 on.
     pub fn shared_at_start(&self) -> Option<&SharedForm> {
         self.shared.as_ref().filter(|it| it.begins_alike && it.stays_alike)
+    }
+
+    /// Whether it draws random numbers as time passes.
+    pub fn has_noise(&self) -> bool {
+        let passes = self.events.passes.step.iter().chain(&self.events.passes.periodic);
+        let routines = passes.flat_map(|it| &it.sweeps).map(|it| &it.of_synapse).chain([&self.events.on_pre]);
+        routines.flat_map(|it| &it.slots).any(|slot| matches!(slot, Slot::Uniform(_)))
     }
 
     /// What a spike of the source has to load, compute and store beyond a built-in rule, in about half the work of that,
@@ -132,15 +160,26 @@ pub struct TargetVariable {
     pub delay_steps: u32,
 }
 
+/// A variable of the source that a synapse reads. The two kinds of read have their own ways to travel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadOfSource {
+    /// Without its suffix.
+    pub name: String,
+    /// Whether `on_pre` mentions it. Its value then comes with each spike.
+    pub is_read_by_on_pre: bool,
+    /// Whether any pass does. Its value then comes in every step.
+    pub is_read_by_passes: bool,
+}
+
 impl SynapseDefinition {
     /// The same texts as those of a neuron, whose receptors are the events. That is how their dimensions are checked.
     pub fn as_neuron(&self) -> Definition {
-        let events = self.events().map(|(name, text)| (name.to_owned(), text.to_owned()));
+        let events = self.events().into_iter().chain(self.pass_statements());
+        let events = events.map(|(name, text)| (name.to_owned(), text.to_owned()));
         let bounds = self.bounds.iter().filter(|it| !it.is_empty()).map(|bound| format!("w = {bound}\n"));
         Definition {
             equations: self.equations.clone(),
             receptors: events
-                .into_iter()
                 .chain([
                     ("weights".to_owned(), bounds.collect()),
                     ("post_update".to_owned(), self.post_update.clone()),
@@ -163,11 +202,30 @@ impl SynapseDefinition {
         neuron.dimensions(known)?.weights[0]
     }
 
+    /// A model with a summed variable acts through that, and passes on only what its statements say.
+    fn passes_on(&self) -> Result<bool> {
+        let equations = syntax::equations(TextLocation::field("equations", &self.equations))?;
+        let is_own = |name| equations.iter().any(|it| it.name.name == name && !it.flags.summed);
+        let statements = syntax::statements(TextLocation::field("on_pre", &self.on_pre))?;
+        let mut statements = statements.iter().filter(|it| !is_own(it.target.name));
+        Ok(equations.iter().all(|it| !it.flags.summed)
+            || statements.any(|it| it.target.name == "weight" || addition_to_target(it).is_some()))
+    }
+
     /// What it reads of its target and does not define itself, in order, with their [suffix](OF_TARGET).
     pub fn names_of_target(&self) -> Result<Vec<&str>> {
+        self.foreign_names(OF_TARGET)
+    }
+
+    /// The same for its source.
+    pub fn names_of_source(&self) -> Result<Vec<&str>> {
+        self.foreign_names(OF_SOURCE)
+    }
+
+    fn foreign_names(&self, suffix: &str) -> Result<Vec<&str>> {
         let equations = syntax::equations(TextLocation::field("equations", &self.equations))?;
         let is_foreign =
-            |name: &&str| name.ends_with(OF_TARGET) && equations.iter().all(|it| it.name.name != *name);
+            |name: &&str| name.ends_with(suffix) && equations.iter().all(|it| it.name.name != *name);
         let mut names = Vec::from_iter(
             self.names()?.into_iter().map(|it| it.1).chain(self.updated_names()?).filter(is_foreign),
         );
@@ -182,24 +240,28 @@ impl SynapseDefinition {
         Ok(statements.iter().map(|it| it.target.name).collect())
     }
 
-    /// Compiles the model for one projection. The `target_variables` are those of its [names](Self::names_of_target) that
-    /// are not among the parameters. Unless it `is_learning`, nothing changes `w`. It `has_one_delay` if all its synapses do.
+    /// Compiles the model for one projection. The `neuron_variables` are those of its names [of the target](Self::names_of_target),
+    /// and then [of the source](Self::names_of_source), that are not among the parameters.
+    /// Unless it `is_learning`, nothing changes `w`. It `has_one_delay` if all its synapses do.
     pub fn compile(
         &self,
         usage: Usage,
-        target_variables: &[&str],
+        neuron_variables: &[&str],
         is_learning: bool,
         has_one_delay: bool,
     ) -> Result<CompiledSynapse> {
-        // A scope knows the target's variables as parameters that differ, after all others.
+        let (target_variables, source_variables) =
+            neuron_variables.split_at(neuron_variables.partition_point(|it| it.ends_with(OF_TARGET)));
+        // A scope knows those variables as parameters that differ, after all others.
         let first_item: usize = usage.parameters.iter().map(|it| it.items.len()).sum();
-        let of_target =
-            target_variables.iter().map(|&name| Parameter { name: name.into(), items: vec![None] });
-        let parameters = &Vec::from_iter(usage.parameters.iter().cloned().chain(of_target));
+        let of_neurons =
+            neuron_variables.iter().map(|&name| Parameter { name: name.into(), items: vec![None] });
+        let parameters = &Vec::from_iter(usage.parameters.iter().cloned().chain(of_neurons));
         let (graph, origin) = (&mut Graph::default(), TextLocation::field("equations", &self.equations));
         let (declared, equations) = system::without_parameters(syntax::equations(origin)?, parameters);
         self.check_names(&equations, parameters)?;
         let mut scope = Scope::new(graph, Usage { parameters, ..usage }, origin, &declared, &equations)?;
+        scope.target_sums = Some(Vec::new());
         let (variables, _) = system::variables(&mut scope, origin, &equations)?;
         let Some(weight) = variables.iter().position(|it| it.name == "w") else {
             return origin
@@ -219,9 +281,13 @@ impl SynapseDefinition {
             weight,
             bounds,
             is_learning,
+            initialised: usage.initialised,
             first_item,
+            first_of_source: first_item + target_variables.len(),
             dt_ms,
+            passes: Default::default(),
         };
+        let summed = self.lower_passes(&mut model, &equations)?;
         let mut added_to = None;
         let events = self.event_routines(&mut model, &mut added_to)?;
         let fixed =
@@ -232,8 +298,24 @@ impl SynapseDefinition {
         });
         let fixed_names = Vec::from_iter(names.map(|(_, name)| name.to_owned()));
         let variables = Vec::from_iter(model.variables.iter().map(|it| it.name.clone()));
-        let dependencies = Dependencies::new(self, &equations, &variables, usage, &fixed_names)?;
+        let dependencies = Dependencies::new(
+            self,
+            &equations,
+            &variables,
+            usage,
+            &fixed_names,
+            model.passes.step.is_some(),
+        )?;
+        let read_of_source = |name: &&str| ReadOfSource {
+            name: name.strip_suffix(OF_SOURCE).unwrap_or(name).to_owned(),
+            is_read_by_on_pre: dependencies.read_by_on_pre.contains(name),
+            is_read_by_passes: dependencies.in_passes.contains(name),
+        };
+        let is_empty =
+            |(name, text)| syntax::statements(TextLocation::field(name, text)).is_ok_and(|it| it.is_empty());
         Ok(CompiledSynapse {
+            source_variables: source_variables.iter().map(read_of_source).collect(),
+            ignores_spikes: !self.passes_on()? && self.events().into_iter().all(is_empty),
             variables,
             weight,
             bounds,
@@ -243,6 +325,8 @@ impl SynapseDefinition {
                 .map(|it| dependencies.read_by_on_pre.contains(it))
                 .collect(),
             added_to,
+            passes_on: self.passes_on()?,
+            summed,
             requirements: self.requirements(&mut model)?,
             fixed_names,
             post_update: model
@@ -250,12 +334,17 @@ impl SynapseDefinition {
             post_event: self.post_event(&mut model)?,
             events,
             is_weight_followed: model.is_weight_followed(),
-            shared: self.shared_form(&mut model, &dependencies, target_variables, has_one_delay)?,
+            shared: self.shared_form(&mut model, &dependencies, neuron_variables, has_one_delay)?,
         })
     }
 
     fn events(&self) -> [(&'static str, &str); 3] {
         [("on_pre", &self.on_pre), ("on_post", &self.on_post), ("on_modulator", &self.on_modulator)]
+    }
+
+    /// The statements of its passes, each with the name of its field.
+    fn pass_statements(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        [("update", &*self.update)].into_iter().chain(self.periodic.iter().map(|it| ("periodic", &**it)))
     }
 
     /// Each name that its expressions mention, with its place.
@@ -267,7 +356,7 @@ impl SynapseDefinition {
                 expressions.push((origin, value));
             }
         }
-        for (name, text) in self.events().into_iter().chain([
+        for (name, text) in self.events().into_iter().chain(self.pass_statements()).chain([
             ("initial", &*self.initial),
             ("post_update", &self.post_update),
             ("post_delays", &self.post_delays),
@@ -307,11 +396,6 @@ impl SynapseDefinition {
         for (origin, name) in self.names()?.into_iter().filter(|it| !is_own(it.1)) {
             if let Some((_, fix)) = UNAVAILABLE.iter().find(|(names, _)| names.contains(&name)) {
                 return origin.refuse(format!("a synapse has no {name}"), *fix);
-            }
-            if name.ends_with("_pre") {
-                let problem =
-                    format!("{name} is not defined, and only the spikes of a source reach its synapses");
-                return origin.refuse(problem, "define it here, perhaps as a trace of those spikes");
             }
         }
         Ok(())

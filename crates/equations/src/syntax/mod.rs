@@ -83,8 +83,10 @@ pub struct EquationFlags {
     pub constant: bool,
     pub shared: bool,
     pub constant_over_dt: bool,
-    /// `(event-driven)` or `(clock-driven)`. A synapse's equations are solved exactly either way.
+    /// `(event-driven)`, or one of the next two.
     pub of_synapse: bool,
+    pub clock_driven: bool,
+    pub summed: bool,
 }
 
 #[derive(Debug)]

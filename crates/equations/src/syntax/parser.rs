@@ -237,7 +237,14 @@ impl<'a> Parser<'a> {
                 }
                 ("unless refractory", _) => flags.unless_refractory = true,
                 ("shared", _) => flags.shared = true,
-                ("event-driven" | "clock-driven", EquationKind::Differential(_)) => flags.of_synapse = true,
+                ("event-driven", EquationKind::Differential(_)) => flags.of_synapse = true,
+                ("clock-driven", EquationKind::Differential(_)) => {
+                    (flags.of_synapse, flags.clock_driven) = (true, true);
+                }
+                ("summed", EquationKind::Subexpression(_)) => (flags.of_synapse, flags.summed) = (true, true),
+                ("summed", _) => {
+                    return refuse("only \"x_post = ... : unit\" can be (summed)", "remove the flag");
+                }
                 ("constant", EquationKind::Variable) => flags.constant = true,
                 ("constant over dt", EquationKind::Subexpression(_)) => flags.constant_over_dt = true,
                 ("constant", _) => return refuse("only \"x : unit\" can be (constant)", "remove the flag"),

@@ -11,7 +11,7 @@ pub use self::functions::converted;
 pub use self::receptors::ReceptorCode;
 pub use self::rounding::nearest_steps;
 use self::scope::item_name;
-pub use self::scope::{Scope, Statements};
+pub use self::scope::{Scope, Statements, TargetSum};
 use crate::definition::{Definition, Parameter, Usage};
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, GraphNode, Id, Substitution};
@@ -50,6 +50,8 @@ pub struct StateVariable<'a> {
     pub is_held: bool,
     /// Whether it has to be the same for all neurons.
     pub is_shared: bool,
+    /// Whether it belongs to a synapse, and its equation may be integrated step by step.
+    pub is_clock_driven: bool,
     pub kind: NumberKind,
 }
 
@@ -148,6 +150,7 @@ impl<'a> System<'a> {
                 derivative: None,
                 is_held: false,
                 is_shared: false,
+                is_clock_driven: false,
                 kind: NumberKind::Real,
             });
             self.initial.push((nth, graph.constant(0.5)));
@@ -213,6 +216,7 @@ pub fn variables<'a>(
                 derivative,
                 is_held,
                 is_shared: equation.flags.shared,
+                is_clock_driven: equation.flags.clock_driven,
                 kind: equation.unit.kind,
             });
         }

@@ -30,6 +30,14 @@ pub fn item_name(name: &str, binding: Binding) -> String {
     binding.map_or(name.to_owned(), |(_, item)| format!("{name}_{}", item + 1))
 }
 
+/// A sum over all synapses of a projection onto one target.
+#[derive(Clone, Copy, PartialEq)]
+pub struct TargetSum {
+    pub term: Id,
+    /// Whether it is the sum of time 0, and not the present one.
+    pub is_first: bool,
+}
+
 #[derive(Clone, Copy)]
 enum Meaning<'a, 'b> {
     Variable(usize),
@@ -50,6 +58,8 @@ pub struct Scope<'a, 'b> {
     pub not_refractory: Id,
     /// What `weight` stands for, while a receptor is lowered.
     pub weight: Option<Id>,
+    /// What each [`Slot::Sum`] stands for. It is `None` in a neuron, which has no such sums.
+    pub target_sums: Option<Vec<TargetSum>>,
     usage: Usage<'a>,
     equations: TextLocation<'a>,
     /// The equation of each variable.
@@ -80,6 +90,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             not_refractory: graph.slot(Slot::Local(0)),
             graph,
             weight: None,
+            target_sums: None,
             usage,
             equations: origin,
             variables: Vec::new(),
@@ -177,6 +188,20 @@ impl<'a, 'b> Scope<'a, 'b> {
                 format!("add one to the params, such as \"tau[{index}]\" = [2, 5]"),
             ),
         }
+    }
+
+    /// The number of the [`Slot::Sum`] for a `sum`, in the scope of a synapse.
+    pub fn sum_over_target(&mut self, sum: TargetSum) -> usize {
+        let all = self.target_sums.as_mut().expect("it is a synapse");
+        all.iter().position(|it| *it == sum).unwrap_or_else(|| {
+            all.push(sum);
+            all.len() - 1
+        })
+    }
+
+    /// The sum with such a number.
+    pub fn target_sum(&self, nth: usize) -> TargetSum {
+        self.target_sums.as_ref().expect("it is a synapse")[nth]
     }
 
     /// What stands for a variable's value at the beginning of the step.
@@ -278,6 +303,11 @@ impl<'a, 'b> Scope<'a, 'b> {
                 let terms = bindings.map(|binding| self.lower(origin, term, binding));
                 let terms = terms.collect::<Result<Vec<_>>>()?;
                 return Ok(functions::sum(self.graph, &terms));
+            }
+            ("sum" | "first_sum", [term]) if self.target_sums.is_some() => {
+                let term = self.lower(origin, term, binding)?.id;
+                let nth = self.sum_over_target(TargetSum { term, is_first: function == "first_sum" });
+                self.graph.slot(Slot::Sum(nth))
             }
             ("sum", [_]) if binding.is_some() => {
                 let fix = "give the sum a name of its own, in the equations";

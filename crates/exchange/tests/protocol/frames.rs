@@ -33,7 +33,7 @@ fn outbound(to: Rank, channel: ChannelId) -> Outbound {
 }
 
 fn exchange(inbound: Vec<Inbound>, outbound: Vec<Outbound>) -> Exchange {
-    Exchange::new(&network(&SIZES, &[]), Routes { inbound, outbound }, START)
+    Exchange::new(&network(&SIZES, &[]), Routes { inbound, outbound, ..Routes::default() }, START)
 }
 
 /// Hears channel 3 from rank 0 and forwards it to rank 2. It has had a first batch, and passed that on.
@@ -96,7 +96,8 @@ fn payloads_follow_their_spikes_through_a_relay_that_sifts_them_and_never_come_i
     let mut network = network(&SIZES, &[]);
     let gating = NmdaGating { first_jump: 0.5, jump_slope: -0.5, tau_decay_ms: 100.0 };
     network.populations[0].spike_factors = vec![SpikeFactor::Nmda(gating); 2];
-    let exchange = |inbound, outbound| Exchange::new(&network, Routes { inbound, outbound }, START);
+    let exchange =
+        |inbound, outbound| Exchange::new(&network, Routes { inbound, outbound, ..Routes::default() }, START);
     let onward =
         Outbound { own: false, merges: vec![0], neurons: Some(vec![6..50, 300..500]), ..outbound(2, 3) };
     let (mut sender, mut relay) =

@@ -2,6 +2,7 @@
 
 mod frames;
 mod plans;
+mod values;
 
 use ranvier_model::{Model, Network, Step};
 

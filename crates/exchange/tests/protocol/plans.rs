@@ -143,19 +143,19 @@ fn run(network: &Network, plan: &Plan, steps: Range<Step>, rng: &mut TestRng) {
     }
 }
 
-fn networks() -> impl Strategy<Value = Network> {
+pub fn networks() -> impl Strategy<Value = Network> {
     vec(1..60u32, 1..10).prop_flat_map(|sizes| {
         let delay = prop_oneof![1..4u32, 5..40u32];
         vec((0..sizes.len(), 0..sizes.len(), delay), 0..25).prop_map(move |edges| network(&sizes, &edges))
     })
 }
 
-fn machines() -> impl Strategy<Value = Vec<Machine>> {
+pub fn machines() -> impl Strategy<Value = Vec<Machine>> {
     let machine = |ranks| Machine::new(ranks, 1, ranks, 1 << 40);
     vec(prop_oneof![4 => 1..6u32, 1 => 6..45u32].prop_map(machine), 1..5)
 }
 
-fn options() -> impl Strategy<Value = Options> {
+pub fn options() -> impl Strategy<Value = Options> {
     let exchange =
         select(&[ExchangeMode::Direct, ExchangeMode::Group, ExchangeMode::Group, ExchangeMode::Auto]);
     let placement = select(&[Placement::Area, Placement::Interleaved, Placement::Auto]);

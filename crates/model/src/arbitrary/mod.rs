@@ -4,8 +4,10 @@
 //! that the format allows, except for connection lists, which need files. Strengths are chosen in mV, so
 //! that input matters.
 
+mod coupling;
 mod equations;
 mod parts;
+mod passes;
 mod plasticity;
 mod short_term;
 mod space;
@@ -40,6 +42,25 @@ pub fn plastic_model() -> impl Strategy<Value = Model> {
     (model(), plasticity::rules()).prop_map(|(mut model, rules)| {
         plasticity::apply(&mut model, &rules);
         model
+    })
+}
+
+/// The same as [`plastic_model`], with synapses that act on a clock.
+pub fn clocked_model() -> impl Strategy<Value = Model> {
+    (plastic_model(), passes::variants()).prop_map(|(mut model, variants)| {
+        passes::apply(&mut model, &variants);
+        model
+    })
+}
+
+/// The same as [`plastic_model`], with some synapses that read their sources' variables.
+pub fn coupled_model() -> impl Strategy<Value = Model> {
+    let models = (plastic_model(), coupling::couplings()).prop_map(|(mut model, couplings)| {
+        coupling::apply(&mut model, &couplings);
+        model
+    });
+    models.prop_filter("no synapse reads its source", |it| {
+        it.check().is_ok_and(|it| it.reads_source_variables())
     })
 }
 
@@ -344,6 +365,18 @@ mod tests {
     use super::*;
     use crate::schema;
 
+    #[test]
+    fn each_model_with_passes_occurs() {
+        let mut missing =
+            Vec::from_iter(passes::CLOCKED.map(|it| it.0).into_iter().chain(["divide", "subtract"]));
+        let (models, mut runner) = (clocked_model(), TestRunner::deterministic());
+        for _ in 0..20 {
+            let projections = models.new_tree(&mut runner).unwrap().current().tree["projections"].to_string();
+            missing.retain(|name| !projections.contains(&format!("{name:?}")));
+        }
+        assert!(missing.is_empty(), "no random model has {missing:?}");
+    }
+
     /// A learning rule whose parameters are never valid is left out of every model, and nothing else would tell.
     #[test]
     fn each_connection_rule_and_synapse_model_occurs() {
@@ -360,5 +393,17 @@ mod tests {
             }
         }
         panic!("no random model has {missing:?}");
+    }
+
+    #[test]
+    fn each_kind_of_coupling_occurs() {
+        let mut missing =
+            BTreeSet::from_iter([&coupling::MODELS[..], &["symmetric", "value_delay"]].concat());
+        let (models, mut runner) = (coupled_model(), TestRunner::deterministic());
+        for _ in 0..40 {
+            let projections = models.new_tree(&mut runner).unwrap().current().tree["projections"].to_string();
+            missing.retain(|name| !projections.contains(&format!("{name:?}")));
+        }
+        assert_eq!(missing, BTreeSet::new());
     }
 }

@@ -57,9 +57,13 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
     for (pairs, learning) in network.projections.chunk_by(|a, b| a.number == b.number).zip(rules) {
         let (least, greatest) = pairs[0].weight.extremes();
         let w_max = 1.5 * if greatest > 0.0 { greatest } else { least };
-        let Some(params) = learning.params(w_max) else {
+        let Some(mut params) = learning.params(w_max) else {
             continue;
         };
+        // A built-in rule then follows equations.
+        if let Some(tau) = params.get_mut("tau_plus").filter(|_| learning.variant % 4 == 3) {
+            *tau = json!({"uniform": {"min": learning.tau_ms, "max": 30}});
+        }
         let mut projection = model.tree["projections"][pairs[0].number].clone();
         (projection["synapse_model"], projection["params"]) = (learning.rule.into(), params);
         projection["learning"] = learning.is_on.into();
@@ -71,6 +75,7 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
             let record = |variable| json!({"variable": variable, "targets": {"step": 7}, "interval": 20});
             let records = Vec::from_iter(["w"].into_iter().chain(other.map(|it| it.1)).map(record));
             projection["record"] = json!({"weights": records, "histogram": {"interval": 30, "bins": 5}});
+            projection["record"]["at_spikes"] = json!({"variable": other.map_or("w", |it| it.1)});
         }
         let (steps, variant) = (network.delay_steps(&pairs[0]), learning.variant);
         match variant % 5 {
@@ -86,6 +91,13 @@ pub(super) fn apply(model: &mut Model, rules: &[Learning]) {
         if learning.rule == "stdp_dopamine_synapse" {
             let modulator = &network.populations[variant % network.populations.len()].name;
             projection["modulator"] = json!({"population": modulator, "neurons": {"step": 40}});
+        }
+        let is_source = |it: &&crate::Population| it.dynamics.is_source();
+        // A rule in space has been fitted to its targets.
+        let ends_on_source = variant % 7 == 6 && pairs[0].rule.spatial().is_none();
+        if let Some(source) = network.populations.iter().find(is_source).filter(|_| ends_on_source) {
+            projection["target"] = source.name.as_str().into();
+            projection.as_object_mut().map(|it| it.shift_remove("receptor"));
         }
         let mut alone = model.clone();
         alone.tree["synapse_models"] = own_models();
@@ -105,7 +117,7 @@ fn own_models() -> Json {
     json!({
         "depressing": {
             "equations": "w : 1; dx/dt = (1 - x)/tau : 1; da/dt = -a/tau : 1",
-            "on_pre": "weight = w*min(x, 1); x *= 0.6; a += 1; w *= 0.98",
+            "on_pre": "weight = w*min(x, 1); x *= 0.5 + rand()/5; a += 1; w *= 0.98",
             "on_post": "w += Wmax*a/20",
             "initial": "x = 1", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
         "relaxing": {
@@ -114,7 +126,7 @@ fn own_models() -> Json {
             "weights": weights, "params": {"tau": 1, "Wmax": 1}},
         "triplet": {
             "equations": "w : 1; dx/dt = (1 - x)/(7*ms) : 1; da/dt = -a/tau : 1; db/dt = -b/tau : 1; dslow_post/dt = -slow_post/(30*ms) : 1",
-            "on_pre": "w -= Wmax*b*x/30; weight = w*min(x, 1); x *= 0.7; a += 1",
+            "on_pre": "w -= Wmax*b*x*(1 + randn()/9)/30; weight = w*min(x, 1); x *= 0.7; a += 1",
             "on_post": "w += Wmax*a*(1 + slow_post)/30; b += 1; slow_post += 1",
             "initial": "x = 1", "weights": weights, "params": {"tau": 1, "Wmax": 1}},
         "counting": {

@@ -2,13 +2,16 @@
 
 mod assembly;
 mod assignment;
+mod columns;
 mod compile_cache;
+mod coupling;
 mod definition;
 mod delay;
 mod equations;
 mod indices;
 mod modulator;
 mod parameters;
+mod passes;
 mod population;
 mod projection;
 mod receptor;
@@ -19,11 +22,14 @@ mod signal;
 mod space;
 mod spatial_estimate;
 mod spatial_rule;
+mod spike_record;
 mod stimulus;
 mod stream;
+mod symmetry;
 mod synapse;
 mod synapse_equations;
 mod time;
+mod trace_rule;
 mod value;
 mod view;
 mod weight_assignment;
@@ -64,9 +70,12 @@ pub(crate) fn described(model: Node) -> Result<Network> {
     for (number, node) in model.each_of("projections", Ok)?.into_iter().enumerate() {
         let mut projections = projection::projections(node, number, &network, &indices)?;
         weight_assignment::assign(node, &mut projections, &network, &indices)?;
+        spike_record::record_at_spikes(node, &mut projections, &network, &indices)?;
         projections.extend(modulator::feeds(node, &projections, &network, &indices)?);
         for pair in &projections {
             network.populations[pair.target].params_in_synapses.extend(synapse::params_of_target(pair));
+            let of_source = pair.synapse_equations().into_iter().flat_map(|it| &it.params_of_source);
+            network.populations[pair.source].params_in_synapses.extend(of_source.cloned());
         }
         network.projections.extend(projections);
     }

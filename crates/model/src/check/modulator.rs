@@ -60,6 +60,8 @@ pub(super) fn feeds(
             delay_ms,
             synapse: network.modulator_of(onto),
             value_streams: Default::default(),
+            source_variables: Vec::new(),
+            value_delay_steps: None,
             assignments: Vec::new(),
             history: None,
             ..onto.clone()

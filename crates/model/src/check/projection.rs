@@ -3,19 +3,22 @@
 use std::collections::HashMap;
 
 use super::delay::{check_delays, delay, on_grid};
+use super::passes::check_passes;
 use super::receptor::{possible_weights, receptor};
 use super::rule_name::{degree, rule_and_argument};
 use super::spatial_rule::{self, Drawing};
 use super::synapse::synapse_model;
 use super::synapse_equations::check_receptor;
 use super::value::value;
-use super::{Assembly, short_term, stream};
+use super::{Assembly, coupling, short_term, stream, symmetry};
 use crate::error::Result;
 use crate::list::ListSummary;
 use crate::node::Node;
 use crate::rule::CandidatePairs;
 use crate::weight_range::hull;
-use crate::{ConnectionList, Ends, LARGEST, Network, Overlap, Projection, Rule, Value, schema};
+use crate::{
+    ConnectionList, Ends, LARGEST, Network, Overlap, Projection, Receptor, Rule, Symmetry, Value, schema,
+};
 
 /// Whole numbers are exact in JSON up to here.
 const MOST_SYNAPSES: u64 = 1 << 53;
@@ -31,7 +34,13 @@ pub(super) fn projections(
     let end = |key| Assembly::read(node.require(key)?, network, indices);
     let (sources, targets) = (end("source")?, end("target")?);
     let allows = |key| Ok(node.optional(key, Node::flag)?.unwrap_or(true));
-    let overlap = if allows("allow_autapses")? { Overlap::default() } else { sources.overlap(&targets) };
+    let is_symmetric = symmetry::is_asked_for(node)?;
+    // A junction of a neuron with itself would do nothing, and would take one of a fixed number.
+    let overlap = if allows("allow_autapses")? && !is_symmetric {
+        Overlap::default()
+    } else {
+        sources.overlap(&targets)
+    };
     let among = CandidatePairs::new(sources.size, targets.size, &overlap);
     let drawings = match spatial_rule::is_spatial(node) {
         true => spatial_rule::drawings(node, network, [&sources, &targets])?,
@@ -52,7 +61,7 @@ pub(super) fn projections(
                 || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
             let (rule, weight, delay_ms) = drawing.clone();
             let synapse = synapse_model(node, network, [source, target], drawing, extremes)?;
-            let projection = Projection {
+            let mut projection = Projection {
                 number,
                 stream,
                 own_seed,
@@ -62,27 +71,46 @@ pub(super) fn projections(
                 parts: (!are_whole).then(|| Box::new(ends())),
                 allow_autapses: overlap.size() == 0,
                 allow_multapses: allow_multapses || !rule.has_fixed_count(),
+                symmetry: Symmetry::None,
                 rule,
                 weight,
                 old_numerics: None,
                 delay_extremes_ms: delay_ms.extremes(),
                 delay_ms,
-                receptor: receptor(
-                    node,
-                    &network.populations[target].dynamics,
-                    &possible_weights(&synapse, weight),
-                )?,
+                receptor: Receptor::Index(0),
                 synapse,
                 slots: Vec::new(),
+                carried_slots: Vec::new(),
+                source_variables: Vec::new(),
+                value_delay_steps: None,
                 assignments: Vec::new(),
                 history: None,
             };
-            if let Some(equations) = projection.synapse_equations() {
-                check_receptor(node, equations, &network.populations[target].dynamics, projection.receptor)?;
+            let dynamics = &network.populations[target].dynamics;
+            if projection.passes_on() {
+                projection.receptor =
+                    receptor(node, dynamics, &possible_weights(&projection.synapse, weight))?;
+                if let Some(equations) = projection.synapse_equations() {
+                    check_receptor(node, equations, dynamics, projection.receptor)?;
+                }
+            } else if let Some(given) = node.get("receptor") {
+                return match dynamics.is_source() {
+                    true => given.refuse("a source of spikes has no receptors", "remove this"),
+                    false => given.refuse(
+                        "these synapses act only through their sums",
+                        "remove this, or say in on_pre what they pass on",
+                    ),
+                };
             }
+            check_passes(node, &projection, network)?;
+            coupling::read_in_passes(node, &mut projection, network)?;
             short_term::check_rule(node, &projection).map(|()| projection)
         });
-    projections.collect()
+    let mut projections = projections.collect::<Result<_>>()?;
+    if is_symmetric {
+        symmetry::mirror(node, &mut projections, network, [&sources, &targets])?;
+    }
+    Ok(projections)
 }
 
 /// That of all pairs of populations, for a rule that does not depend on distance.

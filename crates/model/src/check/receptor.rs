@@ -105,7 +105,7 @@ pub(super) fn check_inputs(model: Node, network: &mut Network) -> Result<()> {
         }
     }
     let tables = model.each_of("projections", Ok)?;
-    for projection in &network.projections {
+    for projection in network.projections.iter().filter(|it| it.passes_on()) {
         if let Dynamics::Equations(target) = &mut network.populations[projection.target].dynamics {
             let weight = possible_weights(&projection.synapse, projection.weight_over_time());
             check_input(tables[projection.number], target, projection.receptor, &weight)?;

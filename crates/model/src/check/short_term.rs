@@ -2,7 +2,7 @@
 
 use ranvier_equations::Compiled;
 
-use super::value::{reaches, value};
+use super::{columns, coupling};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{
@@ -18,6 +18,12 @@ pub(super) fn synapse_model(projection: Node, name: &str) -> Result<Option<Synap
     Ok(Some(match name {
         "tsodyks_synapse" | "tsodyks2_synapse" => SynapseModel::Tsodyks(Box::new(tsodyks(projection, name)?)),
         "bernoulli_synapse" => {
+            if let Some((_, column)) = columns::listed(projection)?.first() {
+                let fix = "give one number, or a projection for each value";
+                return column
+                    .node
+                    .refuse("all synapses of a bernoulli_synapse have the same p_transmit", fix);
+            }
             let probability =
                 |p: Node| p.number_that(|p| (0.0..=1.0).contains(&p), "one probability from 0 to 1");
             let p_transmit =
@@ -38,18 +44,13 @@ fn default(model: &str, name: &str) -> f64 {
 }
 
 fn tsodyks(projection: Node, model: &str) -> Result<Tsodyks<Value>> {
-    let read = |model: &str, name: &str, (holds, wanted): (fn(f64) -> bool, &str)| {
-        let Some(node) = parameter(projection, name) else {
-            return Ok(Value::Constant(default(model, name)));
-        };
-        let value = value(node)?;
-        match <[f64; 2]>::from(value.extremes()).into_iter().find(|&extreme| !holds(extreme)) {
-            Some(extreme) => node.refuse(
-                format!("{name} {}", reaches(&value, extreme)),
-                format!("keep it {wanted}, with \"min\" and \"max\" if it is drawn"),
-            ),
-            None => Ok(value),
-        }
+    let read = |model: &str, name: &str, (holds, wanted): (fn(f64) -> bool, &str)| match columns::given(
+        projection,
+        name,
+        |node| node,
+    )? {
+        Some(given) => given.check(name, holds, wanted).map(|()| given.value),
+        None => Ok(Value::Constant(default(model, name))),
     };
     let share: (fn(f64) -> bool, _) = (|x| (0.0..=1.0).contains(&x), "from 0 to 1");
     let time_constant: (fn(f64) -> bool, _) = (|ms| ms > 0.0, "above 0");
@@ -63,9 +64,15 @@ fn tsodyks(projection: Node, model: &str) -> Result<Tsodyks<Value>> {
         y: read(model, "y", share)?,
         u: read(model, "u", share)?,
     };
-    if tsodyks.x.extremes().1 + tsodyks.y.extremes().1 > 1.0 {
+    // Two columns may reach their greatest values in different synapses, so the ranks check each of those.
+    let listed = columns::listed(projection)?.into_iter().filter(|it| matches!(it.1.value, Value::Drawn(_)));
+    let are_listed = listed.filter(|it| ["x", "y"].contains(&it.0)).count() == 2;
+    if !are_listed && tsodyks.x.extremes().1 + tsodyks.y.extremes().1 > 1.0 {
         let problem = "x and y are shares of the same resources, and add up to more than 1";
-        return projection.require("params")?.refuse(problem, "lower x, which is 1 by default");
+        return projection
+            .get("params")
+            .unwrap_or(projection)
+            .refuse(problem, "lower x, which is 1 by default");
     }
     Ok(tsodyks)
 }
@@ -81,16 +88,25 @@ pub(super) fn assign_slots(model: Node, network: &mut Network) -> Result<()> {
             _ => None,
         };
         let gating = nmda_gating(table, network, projection)?.map(SpikeFactor::Nmda);
+        let carried = coupling::carried_variables(projection, network);
+        if let Some(given) = table.get("deliver_interval").filter(|_| !carried.is_empty()) {
+            return given.refuse(
+                "this runs on_pre without a spike, and so without the source's variables",
+                "remove it",
+            );
+        }
         if gating.is_some() {
             network.populations[source].params_in_synapses.extend(NMDA_PARAMS.map(str::to_owned));
         }
         let known = &mut network.populations[source].spike_factors;
-        for factor in shared.into_iter().chain(gating) {
+        for factor in shared.into_iter().chain(gating).chain(carried) {
             let slot = known.iter().position(|other| *other == factor).unwrap_or_else(|| {
                 known.push(factor);
                 known.len() - 1
             });
-            network.projections[at].slots.push(slot as u32);
+            let Projection { slots, carried_slots, .. } = &mut network.projections[at];
+            (if matches!(factor, SpikeFactor::Variable { .. }) { carried_slots } else { slots })
+                .push(slot as u32);
         }
         if known.len() > SpikeFactor::MOST_SLOTS {
             let problem =
@@ -104,7 +120,9 @@ pub(super) fn assign_slots(model: Node, network: &mut Network) -> Result<()> {
 /// That of a projection's sources, if it ends on a receptor that saturates.
 fn nmda_gating(table: Node, network: &Network, projection: &Projection) -> Result<Option<NmdaGating>> {
     let [source, target] = [projection.source, projection.target].map(|at| &network.populations[at]);
-    if !matches!(&target.dynamics, Dynamics::Equations(model) if is_nmda(model, projection.receptor)) {
+    if !projection.passes_on()
+        || !matches!(&target.dynamics, Dynamics::Equations(model) if is_nmda(model, projection.receptor))
+    {
         return Ok(None);
     }
     if projection.has_state() {

@@ -81,8 +81,14 @@ fn is_random(projection: &Projection) -> bool {
         }
         _ => true,
     };
-    is_wired_at_random
-        || matches!(projection.synapse, SynapseModel::Bernoulli { .. })
-        || projection.synapse_equations().is_some_and(|it| it.params.iter().any(|(_, value)| is_drawn(value)))
-        || projection.tsodyks_by_synapse().is_some()
+    let mut draws_params = false;
+    let mut note =
+        |name: &str, value: &Value| draws_params |= is_drawn(value) && projection.column(name).is_none();
+    projection
+        .synapse_equations()
+        .iter()
+        .flat_map(|it| &it.params)
+        .for_each(|(name, value)| note(name, value));
+    projection.tsodyks_by_synapse().map(|it| it.map(note));
+    is_wired_at_random || draws_params || matches!(projection.synapse, SynapseModel::Bernoulli { .. })
 }

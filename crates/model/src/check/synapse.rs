@@ -2,22 +2,21 @@
 
 use std::ops::RangeInclusive;
 
-use ranvier_plasticity::{Allowed, RULES, RuleParameter, RuleValues};
+use ranvier_plasticity::{Allowed, RULES};
 
 use super::spatial_rule::Drawing;
-use super::synapse_equations::{Setting, with_definition};
+use super::synapse_equations::{Setting, with_built_in_rule, with_definition};
+use super::trace_rule::{given_rule, like_weight, number};
 use super::value::reaches;
 use super::view::{self, Whole};
-use super::{short_term, time};
+use super::{columns, passes, short_term, time};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{
-    Dynamics, LARGEST, Network, RUNAWAY_FACTOR, Rule, Stdp, StdpRule, Step, SynapseModel, SynapseVariable,
-    TraceRule, Value, View, WeightBins, WeightRecord, library, schema,
+    Dynamics, LARGEST, Network, PassPeriod, RUNAWAY_FACTOR, Rule, Stdp, StdpRule, Step, SynapseModel,
+    SynapseVariable, TraceRule, Value, View, WeightBins, WeightRecord, library, schema,
 };
 
-/// The life of a trace is counted in steps, which bounds its time constant.
-const MOST_TAU_STEPS: f64 = 1e6;
 const DEFAULT_RECORD_INTERVAL_MS: f64 = 100.0;
 const DEFAULT_BINS: u64 = 50;
 const MOST_BINS: u64 = 1000;
@@ -38,37 +37,42 @@ pub(super) fn synapse_model(
         name.one_of("synapse model", name.text()?, &names)
     })?;
     let name = name.unwrap_or(schema::STATIC_SYNAPSE);
-    let learning = |rule| {
-        Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, drawing, extremes)?)))
+    let stdp = |rule, periods| {
+        stdp(projection, (rule, periods), network, populations, drawing, extremes).map(Box::new)
+    };
+    let used = Some((projection, populations.map(|it| &network.populations[it].dynamics)));
+    let setting = || {
+        let (is_learning, trace_params_ms) =
+            (is_learning(projection)?, trace_params_ms(projection, network, populations[1])?);
+        let (shortest, longest) = drawing.2.extremes();
+        let has_one_delay = network.round_to_steps(shortest) == network.round_to_steps(longest);
+        Ok(Setting { dt_ms: network.dt_ms, is_learning, has_one_delay, trace_params_ms })
     };
     let of_equations = with_definition(projection, name, |definition| {
         check_parameter_names(projection, name, &definition.defaults.names())?;
-        let (is_learning, trace_params_ms) =
-            (is_learning(projection)?, trace_params_ms(projection, network, populations[1])?);
-        let target = &network.populations[populations[1]].dynamics;
-        let (shortest, longest) = drawing.2.extremes();
-        let has_one_delay = network.round_to_steps(shortest) == network.round_to_steps(longest);
-        definition.compile(
-            Some((projection, target)),
-            Setting { dt_ms: network.dt_ms, is_learning, has_one_delay, trace_params_ms },
-        )
+        Ok((definition.compile(used, setting()?)?, definition.periods(network)?))
     });
-    if let Some(equations) = of_equations? {
-        return learning(StdpRule::Equations(Box::new(equations)));
+    if let Some((equations, periods)) = of_equations? {
+        return stdp(StdpRule::Equations(Box::new(equations)), periods).map(SynapseModel::Stdp);
     }
     check_parameter_names(projection, name, &schema::synapse_params(name))?;
+    columns::check_names(projection, &schema::synapse_params(name))?;
     if let Some(rule) = RULES.iter().position(|rule| rule.name == name) {
-        return learning(StdpRule::Traces(trace_rule(
-            projection,
-            rule,
-            network,
-            populations[1],
-            extremes.1,
-        )?));
+        let setting = setting()?;
+        let given = given_rule(projection, rule, network, setting.trace_params_ms, extremes.1)?;
+        let mut stdp = stdp(StdpRule::Traces(given.rule), Vec::new())?;
+        if let Some(values) = given.by_synapse {
+            let equations = with_built_in_rule(projection, name, values, stdp.clipping_bounds(), |it| {
+                it.compile(used, setting)
+            });
+            stdp.rule = StdpRule::Equations(Box::new(equations?));
+        }
+        return Ok(SynapseModel::Stdp(stdp));
     }
-    if let Some(node) = ["learning", "record", "axonal_delay", "latency", "weight_limit", "deliver_interval"]
-        .into_iter()
-        .find_map(|key| projection.get(key))
+    if let Some(node) =
+        ["learning", "normalise", "record", "axonal_delay", "latency", "weight_limit", "deliver_interval"]
+            .into_iter()
+            .find_map(|key| projection.get(key))
     {
         let fix = "remove this, or give a synapse_model that learns, such as stdp_synapse";
         return node.refuse(format!("the weights of a {name} never change"), fix);
@@ -115,21 +119,6 @@ fn trace_params_ms(node: Node, network: &Network, target: usize) -> Result<[f64;
     Ok([of_target("tau_minus", 20.0)?, of_target("tau_minus_triplet", 110.0)?])
 }
 
-fn trace_rule(node: Node, rule: usize, network: &Network, target: usize, greatest: f64) -> Result<TraceRule> {
-    let read = |&RuleParameter { name, default, allowed }: &RuleParameter| {
-        let value = match node.get("params").and_then(|params| params.get(name)) {
-            Some(given) if name == "Wmax" => number(like_weight(given, node), allowed, network)?,
-            Some(given) => number(given, allowed, network)?,
-            None if default.is_finite() => default,
-            None => RUNAWAY_FACTOR * if greatest > 0.0 { greatest } else { 1.0 },
-        };
-        Ok((name.to_owned(), value))
-    };
-    let params = RuleValues(RULES[rule].parameters.iter().map(read).collect::<Result<_>>()?);
-    let [tau_minus_ms, tau_minus_triplet_ms] = trace_params_ms(node, network, target)?;
-    Ok(TraceRule { rule, params, tau_minus_ms, tau_minus_triplet_ms })
-}
-
 /// The least and the greatest weight under a `rule`, for this initial `weight`, and whether the rule itself sees to both.
 /// The projection's initial weights have at most the magnitude of the `heaviest`.
 fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) {
@@ -140,6 +129,10 @@ fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) 
         }
         StdpRule::Equations(equations) => equations.compiled.bounds,
     };
+    // Weights that are never passed on need no room in the sums of their targets.
+    if matches!(rule, StdpRule::Equations(it) if it.compiled.ignores_spikes) {
+        return ((min.unwrap_or(-LARGEST), max.unwrap_or(LARGEST)), min.and(max).is_some());
+    }
     // Without a bound, weights keep to the side of 0 on which they begin.
     let (least, greatest) = weight.extremes();
     let limit = RUNAWAY_FACTOR * Some(heaviest).filter(|&it| it > 0.0).unwrap_or(1.0);
@@ -193,7 +186,7 @@ fn timing(node: Node, network: &Network, wiring: &Rule, delay_ms: &Value) -> Res
 
 fn stdp(
     node: Node,
-    mut rule: StdpRule,
+    (mut rule, mut periods): (StdpRule, Vec<PassPeriod>),
     network: &Network,
     ends: [usize; 2],
     (wiring, weight, delay_ms): &Drawing,
@@ -210,8 +203,13 @@ fn stdp(
         Some(limit) => (min, max.max(limit)),
         None => (min, max),
     };
-    let ((axonal_steps, latency_steps), is_learning) =
-        (timing(node, network, wiring, delay_ms)?, is_learning(node)?);
+    let ignores_spikes = matches!(&rule, StdpRule::Equations(it) if it.compiled.ignores_spikes);
+    if let Some(given) = node.get("axonal_delay").or(node.get("latency")).filter(|_| ignores_spikes) {
+        return given.refuse("these synapses take no spikes", "remove this");
+    }
+    let (axonal_steps, latency_steps) =
+        if ignores_spikes { (0, None) } else { timing(node, network, wiring, delay_ms)? };
+    let is_learning = is_learning(node)?;
     let is_modulated = matches!(&rule, StdpRule::Equations(it) if it.compiled.events.on_modulator.is_some());
     let deliver_steps =
         node.optional("deliver_interval", |given| match is_modulated && latency_steps.is_some() {
@@ -225,9 +223,20 @@ fn stdp(
         // Late spikes take their synapses back in time, and those then take some events of their targets twice.
         equations.compiled.shared = None;
     }
-    let records = Vec::new();
-    let mut stdp =
-        Stdp { rule, bounds: (min, max), axonal_steps, latency_steps, deliver_steps, is_learning, records };
+    let (records, normalisation) = (Vec::new(), passes::normalisation(node)?);
+    periods.extend(node.optional("normalise", |table| passes::period(table, network))?);
+    let mut stdp = Stdp {
+        rule,
+        bounds: (min, max),
+        axonal_steps,
+        latency_steps,
+        deliver_steps,
+        ends_on_sources: network.populations[ends[1]].dynamics.is_source(),
+        is_learning,
+        records,
+        normalisation,
+        periods,
+    };
     if (least < min || greatest > max) && *wiring != Rule::PairwiseBernoulli(0.0) {
         let found = reaches(weight, if least < min { least } else { greatest });
         let StdpRule::Traces(rule) = &stdp.rule else {
@@ -251,7 +260,12 @@ fn stdp(
             fix,
         );
     }
+    if let StdpRule::Traces(rule) = &stdp.rule {
+        let passes = Box::new(passes::of_built_in_rule(&stdp, network.dt_ms));
+        stdp.rule = StdpRule::Traces(TraceRule { passes, ..rule.clone() });
+    }
     if let Dynamics::Equations(target) = &network.populations[ends[1]].dynamics
+        && !matches!(&stdp.rule, StdpRule::Equations(it) if !it.compiled.passes_on)
         && let [lowest, highest] = target.weight_bounds
         && let (min, max) = stdp.passed_bounds()
         && (min < lowest || max > highest)
@@ -265,7 +279,7 @@ fn stdp(
     // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
     let range = if is_bounded || extremes.1 == 0.0 { (min, max) } else { (0.0, 2.0 * extremes.1) };
     let key = |record: &WeightRecord| (record.histogram.is_some(), record.variable);
-    for (kind, tables) in node.entries_of("record")? {
+    for (kind, tables) in node.entries_of("record")?.into_iter().filter(|it| it.0 != "at_spikes") {
         for table in if tables.json.is_array() { tables.each(Ok)? } else { vec![tables] } {
             let record =
                 weight_record(table, &stdp.rule, (kind == "histogram").then_some(range), network, ends)?;
@@ -278,29 +292,6 @@ fn stdp(
     }
     stdp.records.sort_by_key(key);
     Ok(stdp)
-}
-
-/// A `bound` may have a unit if the weight of its `projection` has one, which is checked against the receptor.
-fn like_weight<'a>(bound: Node<'a>, projection: Node) -> Node<'a> {
-    let unit = projection.get("weight").and_then(Node::written_unit);
-    unit.map_or(bound, |unit| bound.with_dimension(unit.dimension, true))
-}
-
-fn number(node: Node, allowed: Allowed, network: &Network) -> Result<f64> {
-    if node.json.is_object() || node.json.is_array() {
-        let fix = "give one number; where it has to differ, use several projections or populations";
-        return node.refuse("all synapses of a projection learn with the same value of this", fix);
-    }
-    let longest_ms = MOST_TAU_STEPS * network.dt_ms;
-    let (holds, wanted): (&dyn Fn(f64) -> bool, _) = match allowed {
-        Allowed::TimeConstant => {
-            (&|ms| ms > 0.0 && ms <= longest_ms, &*format!("a time above 0 and up to {longest_ms} ms"))
-        }
-        Allowed::Positive => (&|x| x > 0.0, "a number above 0"),
-        Allowed::NotNegative => (&|x| x >= 0.0, "a number of 0 or more"),
-        Allowed::NotZero => (&|x| x != 0.0, "a number other than 0"),
-    };
-    node.number_that(|x| holds(x) && x.abs() <= LARGEST, wanted)
 }
 
 /// The `variable` of a `table`, among those with these `names`. By default it is the weight.
@@ -345,5 +336,6 @@ fn weight_record(
         targets: part("targets", target)?,
         interval_steps: interval_steps.unwrap_or(network.round_to_steps(DEFAULT_RECORD_INTERVAL_MS).max(1)),
         histogram: default_range.map(bins).transpose()?,
+        is_at_spikes: false,
     })
 }

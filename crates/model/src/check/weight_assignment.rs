@@ -10,7 +10,8 @@ use super::value::by_neuron;
 use crate::error::Result;
 use crate::node::Node;
 use crate::{
-    AssignedWeights, ListHistory, Network, NeuronValue, Projection, Step, Value, WeightAssignment, schema,
+    AssignedWeights, ListHistory, Network, NeuronValue, Projection, SingleWeight, Step, Value,
+    WeightAssignment, packed_weights, schema,
 };
 
 /// Gives each of the `pairs` of populations that a `projection` joins its share of the assignments, and of its history.
@@ -53,7 +54,7 @@ fn shares(
         let end =
             |key, own| Assembly::read(entry.get(key).unwrap_or(projection.require(own)?), network, indices);
         let (sources, targets) = (end("sources", "source")?, end("targets", "target")?);
-        let (time, all) = (entry.require("time")?, weights(entry, &sources, targets.size)?);
+        let (time, all) = (entry.require("time")?, weights(entry, &sources, &targets)?);
         let step = network.whole_steps("a time", time.number()?).map_err(|error| time.blame(error))?;
         entry.optional("this_run_only", Node::flag)?;
         let mut is_used = false;
@@ -72,6 +73,7 @@ fn shares(
                 AssignedWeights::Each(lists) => AssignedWeights::Each(
                     onto.own().map(|position| lists[position as usize].clone()).collect(),
                 ),
+                AssignedWeights::Single(_) => all.clone(),
             };
             let (sources, targets) = (from.view.clone(), onto.view.clone());
             let variable = variable(entry, &pair.variable_names())?;
@@ -88,25 +90,41 @@ fn shares(
     Ok(shares)
 }
 
-/// What an `entry` gives to so many `targets`, of all populations together.
-fn weights(entry: Node, sources: &Assembly, targets: u32) -> Result<AssignedWeights> {
+/// What an `entry` gives to its `targets`, of all populations together.
+fn weights(entry: Node, sources: &Assembly, targets: &Assembly) -> Result<AssignedWeights> {
     let number = |node: Node| node.without_unit().number_that(|_| true, "a plain number");
     match ["weight", "factor", "weights"].map(|key| entry.get(key)) {
         [None, None, None] if let Some(range) = entry.get("range") => match range.each(number)?[..] {
             [least, greatest] => Ok(AssignedWeights::Within((least, greatest))),
             _ => range.expected("the least and the greatest weight"),
         },
+        [None, None, None] if let Some(node) = entry.get("single_weights") => {
+            if sources.members.len() > 1 || targets.members.len() > 1 {
+                return node
+                    .refuse("these are for several populations", "give each pair an assignment of its own");
+            }
+            let single = |item: Node| match item.each(Ok)?[..] {
+                [target, place, weight] => Ok(SingleWeight {
+                    target: target.whole(0..=u64::from(targets.size.saturating_sub(1)))? as u32,
+                    place: place.whole(0..=u32::MAX.into())? as u32,
+                    weight: number(weight)?,
+                }),
+                _ => item.expected("a target, the place of one of its synapses, and a weight"),
+            };
+            Ok(AssignedWeights::single(node.each(single)?.into_iter()))
+        }
         [Some(weight), None, None] => number(weight).map(AssignedWeights::Same),
         [None, Some(factor), None] => {
-            by_neuron(factor, targets, &|node| number(node).map(Value::Constant)).map(AssignedWeights::Scaled)
+            by_neuron(factor, targets.size, &|node| number(node).map(Value::Constant))
+                .map(AssignedWeights::Scaled)
         }
         [None, None, Some(lists)] if sources.members.len() > 1 => {
             lists.refuse("these are for sources in several populations", "give each an assignment of its own")
         }
-        [None, None, Some(node)] => match node.each(|list| list.each(number))? {
-            lists if lists.len() == targets as usize => Ok(AssignedWeights::Each(lists.into())),
+        [None, None, Some(node)] => match packed_weights::unpack(node)? {
+            lists if lists.len() == targets.size as usize => Ok(AssignedWeights::Each(lists.into())),
             lists => node.refuse(
-                format!("there are {} lists of weights for {targets} targets", lists.len()),
+                format!("there are {} lists of weights for {} targets", lists.len(), targets.size),
                 "give one for each, empty if it has no such synapses",
             ),
         },

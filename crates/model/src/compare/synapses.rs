@@ -31,7 +31,10 @@ impl FactList {
             StdpRule::Traces(rule) => self.trace_rule(rule, pairs),
             StdpRule::Equations(equations) => self.synapse_equations(equations, pairs),
         }
-        if matches!(&stdp.rule, StdpRule::Traces(rule) if rule.params.get("Wmax") != stdp.w_max()) {
+        if match &stdp.rule {
+            StdpRule::Traces(rule) => rule.params.get("Wmax") != stdp.w_max(),
+            StdpRule::Equations(equations) => equations.is_built_in,
+        } {
             self.circuit("weight_limit", stdp.w_max().abs());
         }
         self.circuit("axonal_delay", network.time_ms(stdp.axonal_steps));
@@ -51,11 +54,26 @@ impl FactList {
             self.circuit("deliver_interval", network.time_ms(steps));
         }
         self.experiment("learning", stdp.is_learning);
+        let mut periods = Vec::from_iter(stdp.periods.iter().map(|it| {
+            format!("every {} ms from {} ms", network.time_ms(it.every), network.time_ms(it.start))
+        }));
+        let normalisation = stdp.normalisation.and_then(|it| Some(format!("{it}, {}", periods.pop()?)));
+        self.experiment("normalise", normalisation.as_deref().unwrap_or("left out"));
+        if !periods.is_empty() {
+            self.experiment("synapse_model.periodic.every", periods.join(", "));
+        }
         // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.
         let records = pairs.iter().filter_map(|pair| Some((pair, pair.stdp()?))).flat_map(|(pair, stdp)| {
             let [source, target] = [pair.source, pair.target].map(|index| &network.populations[index].name);
             stdp.records.iter().map(
-                move |WeightRecord { variable, sources, targets, interval_steps, histogram }| {
+                move |WeightRecord {
+                          variable,
+                          sources,
+                          targets,
+                          interval_steps,
+                          histogram,
+                          is_at_spikes,
+                      }| {
                     let what = histogram.map_or("weights".to_owned(), |it| {
                         format!("{} bins from {} to {}", it.count, it.min, it.max)
                     });
@@ -64,8 +82,11 @@ impl FactList {
                         name if histogram.is_some() => format!("{name} in {what}"),
                         name => format!("the variable {name}"),
                     };
-                    let interval_ms = network.time_ms(*interval_steps);
-                    format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
+                    let when = match is_at_spikes {
+                        true => "at each spike".to_owned(),
+                        false => format!("every {} ms", network.time_ms(*interval_steps)),
+                    };
+                    format!("{what} of {source}{sources}->{target}{targets} {when}")
                 },
             )
         });
@@ -92,9 +113,13 @@ impl FactList {
     }
 
     fn synapse_equations(&mut self, model: &SynapseEquations, pairs: &[Projection]) {
-        self.circuit("synapse_model", &model.name);
+        let form = if model.is_built_in { " with parameters that are drawn or listed" } else { "" };
+        self.circuit("synapse_model", format_args!("{}{form}", model.name));
         let SynapseDefinition {
             equations,
+            method,
+            update,
+            periodic,
             on_pre,
             on_post,
             on_modulator,
@@ -107,8 +132,15 @@ impl FactList {
             requires: _,
         } = &model.definition;
         self.circuit("synapse_model.lazy", is_lazy);
+        if model.pairing_ms.is_some() {
+            self.circuit("synapse_model.pairing_times", "given");
+        }
+        self.circuit("synapse_model.method", method.map_or("left out", |it| it.name()));
+        let periodic = periodic.join("\nand apart from that\n");
         for (aspect, key, text) in [
             (Aspect::Circuit, "equations", equations),
+            (Aspect::Circuit, "update", update),
+            (Aspect::Circuit, "periodic", &periodic),
             (Aspect::Circuit, "on_pre", on_pre),
             (Aspect::Circuit, "on_post", on_post),
             (Aspect::Circuit, "on_modulator", on_modulator),
@@ -142,7 +174,15 @@ impl FactList {
         for name in std::collections::BTreeSet::from_iter(all().map(|it| &it.0)) {
             let mut values = Vec::from_iter(all().filter(|it| it.0 == *name).map(|it| it.1.to_string()));
             values.truncate(if values.iter().all(|it| *it == values[0]) { 1 } else { values.len() });
-            self.add(aspect(name), &format!("params.{name}"), values.join(", "));
+            self.add(
+                aspect(name),
+                &format!("params.{name}"),
+                with_stream(&pairs[0], name, values.join(", ")),
+            );
+        }
+        for name in &model.compiled.variables {
+            let first = with_stream(&pairs[0], name, "left to the synapse model");
+            self.add(Aspect::Initial, &format!("initial.{name}"), first);
         }
         self.functions(&model.functions);
     }

@@ -112,7 +112,7 @@ impl Model {
                 }
             }
             let written = &mut scaled.tree["projections"][projection.number];
-            let overlap = if written["allow_autapses"] == false {
+            let overlap = if written["allow_autapses"] == false || written["symmetric"] == true {
                 sources.overlap(&targets)
             } else {
                 Overlap::default()

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, PoisonError};
 
-use super::reader::{ListFile, ListRow};
+use super::batch::RowBatch;
+use super::reader::ListFile;
 use super::scan::Scan;
 use crate::ConnectionList;
 use crate::error::{ErrorKind, ModelError, Result};
@@ -13,12 +14,12 @@ use crate::list_id::{ListContents, RowGroup};
 
 impl ConnectionList {
     /// Folds all rows, or those of the row groups that have some of `targets`. The result comes only from rows of this
-    /// very list. But `add` sees them before that is known, and gives `None` for one that cannot be the list's.
+    /// very list. But `add` sees them before that is known, and gives `None` for any that cannot be the list's.
     pub(super) fn fold_rows<T: Clone>(
         &self,
         targets: Option<&Range<u32>>,
         start: T,
-        add: impl Fn(&mut T, ListRow) -> Option<()>,
+        mut add: impl FnMut(&mut T, &RowBatch) -> Option<()>,
     ) -> Result<T> {
         let ListContents { groups, .. } = &*self.contents()?;
         let is_wanted = |RowGroup { targets: its, .. }: &RowGroup| {
@@ -27,7 +28,7 @@ impl ConnectionList {
         self.with_file(|file, path| {
             let mut folded = start.clone();
             for (index, group) in groups.iter().enumerate().filter(|(_, group)| is_wanted(group)) {
-                let visit = |row| add(&mut folded, row).ok_or_else(|| changed(path));
+                let visit = |rows: &RowBatch| add(&mut folded, rows).ok_or_else(|| changed(path));
                 if index >= file.groups() || file.visit_group(index, visit)? != group.digest {
                     return Err(changed(path));
                 }
@@ -58,8 +59,8 @@ impl ConnectionList {
     }
 
     /// Tries the copy, and then the original. If both fail, the error is the copy's.
-    fn with_file<T>(&self, read: impl Fn(&ListFile, &Path) -> Result<T>) -> Result<T> {
-        let attempt = |path: &Path| {
+    fn with_file<T>(&self, mut read: impl FnMut(&ListFile, &Path) -> Result<T>) -> Result<T> {
+        let mut attempt = |path: &Path| {
             // The list was sound when it entered the model, so whatever is wrong now is the file's fault.
             let of_file =
                 |error: ModelError| if error.kind == ErrorKind::File { error } else { changed(path) };

@@ -1,7 +1,9 @@
 //! Synapses given one by one, in a Parquet file.
 
 mod arrow;
+pub(crate) mod batch;
 mod checked;
+mod patient;
 mod reader;
 mod scan;
 mod summary;
@@ -10,6 +12,7 @@ mod writer;
 use std::ops::Range;
 use std::path::Path;
 
+pub use patient::patiently;
 pub use summary::ListSummary;
 pub(crate) use summary::{Summarise, are_summarised, summarise, take_files};
 pub use writer::ListColumns;
@@ -84,22 +87,30 @@ impl ConnectionList {
         static TALLIES: Recent<(ListId, Vec<Ends>), Tally> = Recent::new();
         let ends = pairs.iter().map(|pair| network.ends(pair));
         let ends = Vec::from_iter(ends.map(|ends| (ends.targets.own(), ends.sources.own())));
+        let mean = |(synapses, weights): (f64, f64)| {
+            (synapses, self.has_weights.then(|| weights / synapses.max(1.0)))
+        };
+        if let [pair] = pairs
+            && let crate::Ends { sources, targets, .. } = network.ends(pair)
+            && [sources, targets].iter().all(|end| end.own() == (0..end.size))
+        {
+            return Ok(vec![mean((self.synapses as f64, self.contents()?.weight_sum))]);
+        }
         let key = (self.id, ends.clone());
         if let Some(known) = TALLIES.find(|known| *known == key) {
             return Ok(known);
         }
-        let sums = self.fold_rows(None, vec![(0.0, 0.0); pairs.len()], |sums, row| {
-            let pair = ends.iter().position(|(targets, sources)| {
-                targets.contains(&row.target) && sources.contains(&row.source)
-            });
-            let (synapses, weights) = &mut sums[pair?];
-            *synapses += 1.0;
-            *weights += row.weight.unwrap_or(0.0);
+        let sums = self.fold_rows(None, vec![(0.0, 0.0); pairs.len()], |sums, rows| {
+            for (row, (source, target)) in rows.sources.iter().zip(&rows.targets).enumerate() {
+                let pair = ends
+                    .iter()
+                    .position(|(targets, sources)| targets.contains(target) && sources.contains(source));
+                let (synapses, weights) = &mut sums[pair?];
+                *synapses += 1.0;
+                *weights += rows.weights.get(row).unwrap_or(&0.0);
+            }
             Some(())
         })?;
-        let mean = |(synapses, weights): (f64, f64)| {
-            (synapses, self.has_weights.then(|| weights / synapses.max(1.0)))
-        };
         let tally = Vec::from_iter(sums.into_iter().map(mean));
         TALLIES.add(key, tally.clone());
         Ok(tally)
@@ -114,13 +125,58 @@ impl ConnectionList {
         projection: &Projection,
         targets: Range<NeuronId>,
     ) -> Result<Vec<Synapse>> {
+        self.fold(network, projection, targets, Vec::new(), Vec::push)
+    }
+
+    /// The same synapses, and their values in the list's [`columns`](Self::columns), synapse after synapse.
+    pub fn read_with_values(
+        &self,
+        network: &Network,
+        projection: &Projection,
+        targets: Range<NeuronId>,
+    ) -> Result<(Vec<Synapse>, Vec<f64>)> {
+        self.fold_with_values(
+            network,
+            projection,
+            targets,
+            Default::default(),
+            |both: &mut (Vec<_>, Vec<_>), synapse, columns, row| {
+                both.0.push(synapse);
+                both.1.extend(columns.iter().map(|column| column[row]));
+            },
+        )
+    }
+
+    /// Folds the synapses that [`read`](Self::read) gives, without a list of them.
+    pub fn fold<T: Clone>(
+        &self,
+        network: &Network,
+        projection: &Projection,
+        targets: Range<NeuronId>,
+        start: T,
+        add: impl Fn(&mut T, Synapse),
+    ) -> Result<T> {
+        self.fold_with_values(network, projection, targets, start, |folded, synapse, _, _| {
+            add(folded, synapse)
+        })
+    }
+
+    /// With each synapse, `add` gets some rows of the further columns, and the place of its own among those.
+    fn fold_with_values<T: Clone>(
+        &self,
+        network: &Network,
+        projection: &Projection,
+        targets: Range<NeuronId>,
+        start: T,
+        add: impl Fn(&mut T, Synapse, &[Vec<f64>], usize),
+    ) -> Result<T> {
         let [sources, population] =
             [projection.source, projection.target].map(|index| &network.populations[index].neurons);
         let local = |neuron: NeuronId| neuron.clamp(population.start, population.end) - population.start;
         let ends = network.ends(projection);
         let wanted = ends.targets.positions(&(local(targets.start)..local(targets.end)));
         if wanted.is_empty() {
-            return Ok(Vec::new());
+            return Ok(start);
         }
 
         let (lightest, heaviest) = match projection.weight {
@@ -128,20 +184,32 @@ impl ConnectionList {
             other => other.extremes(),
         };
         let delays = network.delay_steps(projection);
-        self.fold_rows(Some(&wanted), Vec::new(), |synapses, row| {
-            if wanted.contains(&row.target) {
-                let weight = row.weight.unwrap_or(lightest);
-                let delay_steps = row.delay_ms.map_or(*delays.start(), |ms| network.round_to_steps(ms));
-                let as_checked = row.source < ends.sources.size
+        let (own_sources, mut last_target) = (ends.sources.own(), (u32::MAX, 0));
+        self.fold_rows(Some(&wanted), start, |folded, rows| {
+            for (row, (&source, &target)) in rows.sources.iter().zip(&rows.targets).enumerate() {
+                if !wanted.contains(&target) {
+                    continue;
+                }
+                let weight = rows.weights.get(row).map_or(lightest, |&it| it);
+                let delay_steps =
+                    rows.delays_ms.get(row).map_or(*delays.start(), |&ms| network.round_to_steps(ms));
+                let as_checked = source < ends.sources.size
                     && (lightest..=heaviest).contains(&weight)
                     && delays.contains(&delay_steps);
                 if !as_checked {
                     return None;
                 }
-                if ends.sources.own().contains(&row.source) {
-                    let source = sources.start + ends.sources.index(row.source);
-                    let target = population.start + ends.targets.index(row.target);
-                    synapses.push(Synapse { source, target, weight, delay_steps });
+                if own_sources.contains(&source) {
+                    if last_target.0 != target {
+                        last_target = (target, population.start + ends.targets.index(target));
+                    }
+                    let source = sources.start + ends.sources.index(source);
+                    add(
+                        folded,
+                        Synapse { source, target: last_target.1, weight, delay_steps },
+                        &rows.values,
+                        row,
+                    );
                 }
             }
             Some(())

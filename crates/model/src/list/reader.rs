@@ -1,7 +1,6 @@
 //! Streams the rows of a list, whichever numeric types its writer chose.
 
 use std::fmt::Display;
-use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
@@ -10,48 +9,33 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use ranvier_simd::{Instructions, dispatch};
 
 use super::arrow;
+use super::batch::RowBatch;
+use super::patient::PatientFile;
 use crate::Digest;
 use crate::error::{ErrorKind, ModelError, Result};
 
 const COLUMNS: [&str; 4] = ["source", "target", "weight", "delay"];
 const TARGET: usize = 1;
-const BATCH_ROWS: usize = 8192;
-
-/// Neurons count from 0 within their populations. All numbers are finite.
-pub(super) struct ListRow {
-    pub source: u32,
-    pub target: u32,
-    pub weight: Option<f64>,
-    pub delay_ms: Option<f64>,
-}
-
-impl ListRow {
-    pub fn digest(&self) -> Digest {
-        let [weight, delay] = [self.weight, self.delay_ms].map(|x| x.map_or(u64::MAX, f64::to_bits));
-        Digest::of(&[self.source.into(), self.target.into(), weight, delay])
-    }
-}
+const BATCH_ROWS: usize = 2048;
 
 pub(super) struct ListFile<'a> {
     path: &'a Path,
-    reader: SerializedFileReader<File>,
+    reader: SerializedFileReader<PatientFile>,
     /// Where in the file each of [`COLUMNS`] is.
     positions: [Option<usize>; 4],
+    /// The names and the positions of all other columns, in the order of their names.
+    further: Vec<(String, usize)>,
 }
 
 impl<'a> ListFile<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
-        // A client of NFS drops a stale handle with that error, and then looks the name up anew.
-        let file = File::open(path).or_else(|error| match error.kind() {
-            std::io::ErrorKind::StaleNetworkFileHandle => File::open(path),
-            _ => Err(error),
-        });
-        let file = file.map_err(|error| unreadable(path, error))?;
+        let file = PatientFile::open(path).map_err(|error| unreadable(path, error))?;
         let reader =
             unwinding(|| SerializedFileReader::new(file)).map_err(|error| unreadable(path, error))?;
-        let mut positions = [None; 4];
+        let (mut positions, mut further) = ([None; 4], Vec::new());
         for (position, column) in
             reader.metadata().file_metadata().schema_descr().columns().iter().enumerate()
         {
@@ -61,26 +45,39 @@ impl<'a> ListFile<'a> {
                     && column.max_rep_level() == 0
                     && column.type_scale() <= 0;
             match COLUMNS.iter().position(|known| *known == name) {
-                Some(known) if is_number => positions[known] = Some(position),
-                Some(_) => {
-                    return Err(flaw(path, &format!("a column {name:?} that is not numbers"), "convert it"));
-                }
                 // pandas saves the index of a frame that was sorted or filtered.
                 None if name.starts_with("__index_level_") => {}
-                None => return Err(ModelError::unknown("column", &name, &COLUMNS)),
+                _ if !is_number => {
+                    let what = format!("a column {name:?} that is not numbers");
+                    return Err(flaw(path, &what, "convert it, or drop it"));
+                }
+                Some(known) => positions[known] = Some(position),
+                None => further.push((name, position)),
             }
         }
+        further.sort();
         match positions[..=TARGET].iter().position(Option::is_none) {
             Some(missing) => Err(flaw(path, &format!("no column {:?}", COLUMNS[missing]), "add it")),
-            None => Ok(Self { path, reader, positions }),
+            None => Ok(Self { path, reader, positions, further }),
         }
+    }
+
+    /// The names of its columns beside the [`COLUMNS`], in ascending order.
+    pub fn further_names(&self) -> impl Iterator<Item = &str> {
+        self.further.iter().map(|(name, _)| name.as_str())
+    }
+
+    /// The name and the position of each of the [`COLUMNS`], and then of each further one.
+    fn columns(&self) -> impl Iterator<Item = (&str, Option<usize>)> {
+        let further = self.further.iter().map(|(name, position)| (name.as_str(), Some(*position)));
+        COLUMNS.into_iter().zip(self.positions).chain(further)
     }
 
     /// Refuses two columns of one name, since nothing says which of them is meant.
     pub fn check_names(&self) -> Result<()> {
         let columns = self.reader.metadata().file_metadata().schema_descr().columns();
         let is_repeated = |name: &&str| columns.iter().filter(|it| it.path().string() == *name).count() > 1;
-        match COLUMNS.into_iter().find(is_repeated) {
+        match self.columns().map(|it| it.0).find(is_repeated) {
             Some(name) => Err(flaw(self.path, &format!("several columns {name:?}"), "keep one")),
             None => Ok(()),
         }
@@ -92,9 +89,9 @@ impl<'a> ListFile<'a> {
         let schema =
             metadata.key_value_metadata().into_iter().flatten().find(|it| it.key == arrow::SCHEMA_KEY);
         let column = schema.and_then(|it| arrow::column_of_time_deltas(it.value.as_ref()?));
-        match self.positions.iter().position(|&it| it.is_some() && it == column) {
-            Some(known) => {
-                let what = format!("time deltas in the column {:?}", COLUMNS[known]);
+        match self.columns().find(|it| it.1.is_some() && it.1 == column) {
+            Some((name, _)) => {
+                let what = format!("time deltas in the column {name:?}");
                 Err(flaw(self.path, &what, "give plain numbers, which for a delay are in ms"))
             }
             None => Ok(()),
@@ -123,47 +120,64 @@ impl<'a> ListFile<'a> {
         self.reader.metadata().file_metadata().num_rows()
     }
 
-    /// Visits the rows of one of its [groups](Self::groups), and gives their digest.
-    pub fn visit_group(&self, index: usize, mut visit: impl FnMut(ListRow) -> Result<()>) -> Result<Digest> {
+    /// Visits the rows of one of its [groups](Self::groups), a batch at a time, and gives their digest.
+    pub fn visit_group(
+        &self,
+        index: usize,
+        mut visit: impl FnMut(&RowBatch) -> Result<()>,
+    ) -> Result<Digest> {
         let broken = |error| unreadable(self.path, error);
         let group = self.reader.get_row_group(index).map_err(broken)?;
-        let columns =
-            self.positions.map(|position| position.map(|at| ListColumnReader::open(&*group, at)).transpose());
-        let mut columns = columns.into_iter().collect::<Result<Vec<_>, _>>().map_err(broken)?;
+        let open = |(name, at): (_, Option<_>)| {
+            Ok((name, at.map(|at| ListColumnReader::open(&*group, at)).transpose()?))
+        };
+        let mut columns = self.columns().map(open).collect::<Result<Vec<_>, _>>().map_err(broken)?;
         let (rows, mut digest) = (group.metadata().num_rows().max(0) as usize, Digest::default());
+        let mut batch = RowBatch { values: vec![Vec::new(); self.further.len()], ..RowBatch::default() };
+        let mut ends = [Vec::new(), Vec::new()];
         for done in (0..rows).step_by(BATCH_ROWS) {
-            let batch = BATCH_ROWS.min(rows - done);
-            let mut numbers: [Vec<f64>; 4] = Default::default();
-            for (i, column) in columns.iter_mut().enumerate() {
+            let len = BATCH_ROWS.min(rows - done);
+            let all =
+                ends.iter_mut().chain([&mut batch.weights, &mut batch.delays_ms]).chain(&mut batch.values);
+            for (nth, ((name, column), numbers)) in columns.iter_mut().zip(all).enumerate() {
                 let Some(column) = column else { continue };
-                numbers[i] = unwinding(|| column.read(batch)).map_err(broken)?;
-                self.check(i, &numbers[i], batch)?;
+                unwinding(|| column.read(len, numbers)).map_err(broken)?;
+                self.check(name, nth <= TARGET, numbers, len)?;
             }
-            let [source, target, weight, delay] = &numbers;
-            for i in 0..batch {
-                let (weight, delay_ms) = (weight.get(i).copied(), delay.get(i).copied());
-                let row = ListRow { source: source[i] as u32, target: target[i] as u32, weight, delay_ms };
-                digest = digest + row.digest();
-                visit(row)?;
+            for (numbers, neurons) in ends.iter().zip([&mut batch.sources, &mut batch.targets]) {
+                neurons.clear();
+                neurons.extend(numbers.iter().map(|&it| low_word(it)));
             }
+            digest = digest + batch.digest(self.further_names());
+            visit(&batch)?;
         }
         Ok(digest)
     }
 
-    fn check(&self, column: usize, numbers: &[f64], rows: usize) -> Result<()> {
-        let name = COLUMNS[column];
+    /// Checks the `numbers` of so many `rows` in the column with this `name`, which `has_neurons` or else any finite numbers.
+    fn check(&self, name: &str, has_neurons: bool, numbers: &[f64], rows: usize) -> Result<()> {
         if numbers.len() != rows {
             return Err(flaw(self.path, &format!("rows with no {name}"), "fill them in, or drop them"));
         }
-        let (is_valid, fix): (fn(f64) -> bool, _) = match column {
-            ..=TARGET => (|x| f64::from(x as u32) == x, "give whole numbers, from 0 within each population"),
-            _ => (f64::is_finite, "give finite numbers"),
-        };
-        match numbers.iter().find(|&&x| !is_valid(x)) {
-            Some(x) => Err(flaw(self.path, &format!("a {name} of {x}"), fix)),
-            None => Ok(()),
+        let is_valid = |x: f64| if has_neurons { f64::from(low_word(x)) == x } else { x.abs() <= f64::MAX };
+        if dispatch!(Instructions::Best.level(), _ => numbers.iter().fold(true, |all, &x| all & is_valid(x)))
+        {
+            return Ok(());
         }
+        let wrong = numbers.iter().find(|&&x| !is_valid(x)).expect("not all are valid");
+        let fix = if has_neurons {
+            "give whole numbers, from 0 within each population"
+        } else {
+            "give finite numbers"
+        };
+        Err(flaw(self.path, &format!("a {name} of {wrong}"), fix))
     }
+}
+
+/// A number that is whole and fits a `u32`, as that. Unlike a cast it is computed in vectors, and makes anything of other numbers.
+#[inline(always)]
+fn low_word(number: f64) -> u32 {
+    (number + (1u64 << 52) as f64).to_bits() as u32
 }
 
 /// The Parquet library panics on some kinds of damage. What it was reading is not used again.
@@ -195,25 +209,31 @@ impl ListColumnReader {
         Ok(Self { reader: group.get_column_reader(position)?, unsigned })
     }
 
-    /// The next `rows` numbers, less those that are null.
-    fn read(&mut self, rows: usize) -> Result<Vec<f64>, ParquetError> {
+    /// Replaces some `numbers` by those of the next `rows`, less those that are null.
+    fn read(&mut self, rows: usize, numbers: &mut Vec<f64>) -> Result<(), ParquetError> {
         fn read<T: DataType>(
             reader: &mut ColumnReaderImpl<T>,
-            rows: usize,
-            widen: fn(T::T) -> f64,
-        ) -> Result<Vec<f64>, ParquetError> {
+            (rows, numbers): (usize, &mut Vec<f64>),
+            widen: impl Fn(T::T) -> f64,
+        ) -> Result<(), ParquetError> {
             let mut values = Vec::with_capacity(rows);
             reader.read_records(rows, Some(&mut Vec::new()), None, &mut values)?;
-            Ok(values.into_iter().map(widen).collect())
+            numbers.resize(values.len(), 0.0);
+            let both = numbers.iter_mut().zip(&values);
+            dispatch!(Instructions::Best.level(), _ => for (number, value) in both {
+                *number = widen(value.clone());
+            });
+            Ok(())
         }
+        let wanted = (rows, numbers);
         match &mut self.reader {
             ColumnReader::Int32ColumnReader(reader) if self.unsigned => {
-                read(reader, rows, |x| f64::from(x as u32))
+                read(reader, wanted, |x| f64::from(x as u32))
             }
-            ColumnReader::Int32ColumnReader(reader) => read(reader, rows, f64::from),
-            ColumnReader::Int64ColumnReader(reader) => read(reader, rows, |x| x as f64),
-            ColumnReader::FloatColumnReader(reader) => read(reader, rows, f64::from),
-            ColumnReader::DoubleColumnReader(reader) => read(reader, rows, |x| x),
+            ColumnReader::Int32ColumnReader(reader) => read(reader, wanted, f64::from),
+            ColumnReader::Int64ColumnReader(reader) => read(reader, wanted, |x| x as f64),
+            ColumnReader::FloatColumnReader(reader) => read(reader, wanted, f64::from),
+            ColumnReader::DoubleColumnReader(reader) => read(reader, wanted, |x| x),
             _ => Err(ParquetError::General("a column is not numbers".to_owned())),
         }
     }

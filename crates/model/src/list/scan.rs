@@ -11,13 +11,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rayon::prelude::*;
 
+use super::batch::lightest;
 use super::reader::ListFile;
 use super::{ListSummary, threads_for, with_threads};
 use crate::error::Result;
 use crate::list_id::{ListContents, RowGroup};
 
-/// A smaller file is read again each time, which takes a few ms.
-const LEAST_BYTES_REMEMBERED: u64 = 1 << 20;
+/// A shorter list is read again each time, which takes a few ms.
+const FEWEST_ROWS_REMEMBERED: u64 = 1 << 16;
 /// The rows of targets whose numbers are so far apart are counted together, which bounds the memory of a pass.
 const MOST_COUNTERS: i64 = 1 << 21;
 
@@ -41,12 +42,13 @@ impl Scan {
     /// Reads every row.
     pub fn read(path: &Path) -> Result<Self> {
         let before = Stamp::of(path);
-        let is_worth_keeping = before.as_ref().is_some_and(Stamp::is_large_and_settled);
+        let is_settled = before.as_ref().is_some_and(Stamp::is_settled);
         let scan = Self::of_rows(path);
         if let Some(before) = before {
             SCANS.forget(|known| known.file() == before.file());
             if let Ok(scan) = &scan
-                && is_worth_keeping
+                && is_settled
+                && scan.summary.rows >= FEWEST_ROWS_REMEMBERED
                 && Stamp::of(path).is_some_and(|after| before.still_holds(&after))
             {
                 SCANS.add(before, scan.clone());
@@ -65,18 +67,22 @@ impl Scan {
         let scan = |first| scan_groups(&ListFile::open(path)?, first..count.min(first + share), &indegrees);
         let parts: Vec<_> =
             with_threads(count, || (0..count).into_par_iter().step_by(share).map(scan).collect());
-        let mut summary = ListSummary { layout: list.layout(), ..ListSummary::default() };
-        let (mut groups, mut lightest) = (Vec::new(), f64::INFINITY);
+        let mut summary = ListSummary { layout: list.layout(), ..ListSummary::empty(&list) };
+        let (mut groups, mut lightest, mut weight_sum) = (Vec::new(), f64::INFINITY, 0.0);
         for part in parts {
             for scanned in part? {
                 summary.include(&scanned.summary);
                 groups.push(scanned.group);
                 lightest = lightest.min(scanned.lightest_weight);
+                weight_sum += scanned.weight_sum;
             }
         }
         let greatest_indegree = indegrees.into_iter().map(AtomicU64::into_inner).max().unwrap_or(0);
         let lightest_weight = Some(lightest).filter(|it| it.is_finite());
-        Ok(Self { summary, contents: Arc::new(ListContents { greatest_indegree, lightest_weight, groups }) })
+        Ok(Self {
+            summary,
+            contents: Arc::new(ListContents { greatest_indegree, lightest_weight, weight_sum, groups }),
+        })
     }
 }
 
@@ -84,31 +90,26 @@ struct ScannedGroup {
     summary: ListSummary,
     group: RowGroup,
     lightest_weight: f64,
+    weight_sum: f64,
 }
 
 /// Also adds the rows of each target to one of the `indegrees`.
 fn scan_groups(list: &ListFile, groups: Range<usize>, indegrees: &[AtomicU64]) -> Result<Vec<ScannedGroup>> {
-    let count = |(target, rows): (u32, u64)| {
-        indegrees[target as usize % indegrees.len()].fetch_add(rows, Ordering::Relaxed);
-    };
     let scan = |index| {
-        let (mut summary, mut least, mut greatest) = (ListSummary::default(), u32::MAX, 0);
-        let (mut lightest_weight, mut run) = (f64::INFINITY, (0, 0));
-        summary.digest = list.visit_group(index, |row| {
-            summary.include_row(&row);
-            (least, greatest) = (least.min(row.target), greatest.max(row.target));
-            if let Some(weight) = row.weight.filter(|&weight| weight != 0.0) {
-                lightest_weight = lightest_weight.min(weight.abs());
+        let (mut summary, mut least, mut greatest) = (ListSummary::empty(list), u32::MAX, 0);
+        let (mut lightest_weight, mut weight_sum) = (f64::INFINITY, 0.0);
+        summary.digest = list.visit_group(index, |rows| {
+            summary.include_rows(rows);
+            lightest_weight = lightest_weight.min(lightest(&rows.weights));
+            weight_sum += rows.weights.iter().sum::<f64>();
+            for run in rows.targets.chunk_by(u32::eq) {
+                (least, greatest) = (least.min(run[0]), greatest.max(run[0]));
+                indegrees[run[0] as usize % indegrees.len()].fetch_add(run.len() as u64, Ordering::Relaxed);
             }
-            if run.0 != row.target {
-                count(std::mem::replace(&mut run, (row.target, 0)));
-            }
-            run.1 += 1;
             Ok(())
         })?;
-        count(run);
         let group = RowGroup { targets: least..=greatest, digest: summary.digest };
-        Ok(ScannedGroup { summary, group, lightest_weight })
+        Ok(ScannedGroup { summary, group, lightest_weight, weight_sum })
     };
     groups.map(scan).collect()
 }
@@ -134,10 +135,10 @@ impl Stamp {
     }
 
     /// The clock of a file system ticks, and a second write within one tick would leave no trace.
-    fn is_large_and_settled(&self) -> bool {
+    fn is_settled(&self) -> bool {
         let tick = Duration::from_millis(if self.0.ctime_nsec() == 0 { 2000 } else { 20 });
         let changed = UNIX_EPOCH + Duration::new(self.0.ctime().max(0) as u64, self.0.ctime_nsec() as u32);
-        self.0.len() >= LEAST_BYTES_REMEMBERED && changed.elapsed().is_ok_and(|age| age > tick)
+        changed.elapsed().is_ok_and(|age| age > tick)
     }
 }
 

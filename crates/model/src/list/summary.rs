@@ -1,15 +1,17 @@
 //! All that checks and comparisons need to know of a list, found in one pass and kept in the model.
 
+use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
-use super::reader::{ListFile, ListRow, unreadable};
+use super::batch::{RowBatch, bits, extremes};
+use super::reader::{ListFile, unreadable};
 use super::scan::Scan;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
-use crate::{ConnectionList, Digest, ListId};
+use crate::{ConnectionList, Digest, ListId, ValueColumn};
 
 /// Takes the place of the file's name in `{"list": FILE}`. Other keys beside these are passed over,
 /// since the Python package adds its own.
@@ -36,6 +38,12 @@ pub struct ListSummary {
     /// Likewise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delay: Option<[f64; 2]>,
+    /// Its further columns, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<String, ValueColumn>,
+    /// If it has any, the `digest` that it would have without them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub digest_without_columns: Option<Digest>,
     /// Whether a script counted the neurons in another order than the model does. It decides no result.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub renumbered: bool,
@@ -79,16 +87,37 @@ impl ListSummary {
         ListId { digest: self.digest, layout: self.layout }
     }
 
-    /// Takes in all but the row's digest.
-    pub(super) fn include_row(&mut self, row: &ListRow) {
-        self.rows += 1;
-        let [pairs, weights] =
-            [None, row.weight].map(|weight| ListRow { weight, delay_ms: None, ..*row }.digest());
+    /// The summary of none of the rows of a `file`.
+    pub(super) fn empty(file: &ListFile) -> Self {
+        let columns = file.further_names().map(|name| (name.to_owned(), ValueColumn::default()));
+        Self { columns: columns.collect(), ..Self::default() }
+    }
+
+    /// Takes in all but the digest of some `rows`.
+    pub(super) fn include_rows(&mut self, rows: &RowBatch) {
+        self.rows += rows.len() as u64;
+        let pairs = rows.digests(&[], &[]).sum();
+        let weights = if rows.weights.is_empty() { pairs } else { rows.digests(&rows.weights, &[]).sum() };
         self.add_digests(ColumnDigests { pairs, weights });
-        self.sources = self.sources.max(u64::from(row.source) + 1);
-        self.targets = self.targets.max(u64::from(row.target) + 1);
-        self.weight = row.weight.map(|x| widened(self.weight, [x, x]));
-        self.delay = row.delay_ms.map(|x| widened(self.delay, [x, x]));
+        let needed = |neurons: &[u32]| neurons.iter().copied().max().map_or(0, |last| u64::from(last) + 1);
+        self.sources = self.sources.max(needed(&rows.sources));
+        self.targets = self.targets.max(needed(&rows.targets));
+        self.weight = widened(self.weight, extremes(&rows.weights));
+        self.delay = widened(self.delay, extremes(&rows.delays_ms));
+        if !rows.values.is_empty() {
+            self.include_values(rows);
+        }
+    }
+
+    fn include_values(&mut self, rows: &RowBatch) {
+        let (synapses, zeros) = (rows.digests(&rows.weights, &rows.delays_ms), vec![0.0; rows.len()]);
+        self.digest_without_columns = Some(self.digest_without_columns.unwrap_or_default() + synapses.sum());
+        let repeats = self.columns.keys().position(|name| name == ValueColumn::REPEAT);
+        let repeats = repeats.map_or(&zeros, |at| &rows.values[at]);
+        for (column, values) in self.columns.values_mut().zip(&rows.values) {
+            column.range = widened(column.range, extremes(values));
+            column.digest = column.digest + synapses.nested().take(bits(repeats)).take(bits(values)).sum();
+        }
     }
 
     fn add_digests(&mut self, more: ColumnDigests) {
@@ -104,13 +133,21 @@ impl ListSummary {
         self.digest = self.digest + part.digest;
         self.sources = self.sources.max(part.sources);
         self.targets = self.targets.max(part.targets);
-        self.weight = part.weight.map(|range| widened(self.weight, range)).or(self.weight);
-        self.delay = part.delay.map(|range| widened(self.delay, range)).or(self.delay);
+        self.weight = widened(self.weight, part.weight);
+        self.delay = widened(self.delay, part.delay);
+        if let Some(more) = part.digest_without_columns {
+            self.digest_without_columns = Some(self.digest_without_columns.unwrap_or_default() + more);
+        }
+        for (column, more) in self.columns.values_mut().zip(part.columns.values()) {
+            column.range = widened(column.range, more.range);
+            column.digest = column.digest + more.digest;
+        }
     }
 }
 
-fn widened(range: Option<[f64; 2]>, [least, greatest]: [f64; 2]) -> [f64; 2] {
-    range.map_or([least, greatest], |[min, max]| [min.min(least), max.max(greatest)])
+/// The least range that includes both.
+fn widened(range: Option<[f64; 2]>, more: Option<[f64; 2]>) -> Option<[f64; 2]> {
+    range.into_iter().chain(more).reduce(|[min, max], [least, greatest]| [min.min(least), max.max(greatest)])
 }
 
 impl From<&ListSummary> for ConnectionList {
@@ -121,6 +158,7 @@ impl From<&ListSummary> for ConnectionList {
             synapses: summary.rows,
             has_weights: summary.weight.is_some(),
             has_delays: summary.delay.is_some(),
+            columns: summary.columns.clone(),
             id: summary.id(),
             index: Default::default(),
         }

@@ -12,7 +12,7 @@ use super::initial_weights::InitialWeights;
 use super::tree::list_at;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Digest, Dynamics, Model, Network, SpikeTrains, Step, check};
+use crate::{Digest, Dynamics, Model, Network, SpikeTrains, Step, check, packed_weights};
 
 /// A run's own inputs, in the order in which they were given.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,6 +102,11 @@ impl RunInputs {
     pub fn give_the_same_as(&self, others: &Self) -> bool {
         let meaning = |input: &RunInput| match &input.given {
             Given::Weights { projection, entry, .. } if entry.get("range").is_none() => {
+                let (mut entry, lists) =
+                    (entry.clone(), Node::root(entry).get("weights").map(packed_weights::unpack));
+                if let Some(Ok(lists)) = lists {
+                    entry["weights"] = packed_weights::pack(&lists);
+                }
                 Some(json!([projection, entry]))
             }
             Given::Spikes { population, spikes } => Some(json!([population, spikes])),

@@ -13,6 +13,7 @@
 //! that this check would pass, and what it would give.
 
 mod change;
+mod counting;
 mod editor;
 mod histories;
 mod initial_weights;
@@ -31,11 +32,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::change::Change;
+pub use self::counting::SynapseCount;
 pub use self::editor::{Edited, Editor};
 pub use self::inputs::RunInputs;
 pub use self::query::{Answer, Query};
 pub use self::weights::ChosenPair;
-use crate::{Extremes, NeuronId, Step, Synapse};
+use crate::{Extremes, NeuronId, SingleWeight, Step, Synapse};
 
 /// Something that a script does to a model between two steps. Stores keep these, so their encoding must not change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,12 +57,17 @@ pub enum Edit {
     /// targets in ascending order.
     ScaleWeights { synapses: SynapseChoice, factors: Vec<f64> },
     /// The weights that these `synapses` have in the `list`, which is otherwise as [`Answer::Weights`] gave it.
+    /// Only stores of format 5 and earlier have it.
     ListWeights { synapses: SynapseChoice, list: Vec<(u32, Synapse)> },
     /// One `factor` for all of these `synapses`.
     ScaleAllWeights { synapses: SynapseChoice, factor: f64 },
     /// An `edit` of weights, with the `ranges` in which it leaves those of its lists, by their indices in the network.
     /// See [`Editor::with_ranges`].
     WithRanges { edit: Box<Edit>, ranges: Vec<(usize, Extremes)> },
+    /// New weights for a few of these `synapses`, which join one population to another by one projection.
+    SingleWeights { synapses: SynapseChoice, weights: Vec<SingleWeight> },
+    /// `weights` for these `synapses` in the order of [`Answer::Weights`], which has these `counts`.
+    ArrayWeights { synapses: SynapseChoice, counts: Vec<SynapseCount>, weights: Vec<f64> },
 }
 
 /// The value of an [`Edit::Set`].

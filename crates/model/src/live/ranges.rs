@@ -1,6 +1,6 @@
 //! The ranges in which an edit leaves the weights of lists, and whether engines can take those in place.
 
-use super::{Answer, Edit, Editor, Query};
+use super::{Answer, Edit, Editor, Query, SynapseChoice};
 use crate::check::possible_weights;
 use crate::error::Result;
 use crate::weight_range::{WeightCourse, magnitude};
@@ -37,6 +37,28 @@ impl Editor {
         }));
         Ok(if ranges.is_empty() { edit } else { Edit::WithRanges { edit: Box::new(edit), ranges } })
     }
+
+    /// If an `edit` gives lists an array for which their sums lack the scale, the edit that gives them only its ranges.
+    ///
+    /// Engines are restarted with a whole model for that one. They then take the array in place, so that it does not pass through
+    /// the model's file and the store's log.
+    pub fn ranges_first(&self, edit: &Edit, now: Step) -> Option<Edit> {
+        let Edit::WithRanges { edit: array, ranges } = edit else { return None };
+        let lists = || {
+            ranges.iter().filter_map(|&(index, range)| Some((self.network().projections.get(index)?, range)))
+        };
+        let is_in_place = lists().all(|(list, range)| {
+            self.network().takes_in_place(list, &self.network().range_assignment(list, now, range))
+        });
+        // A range that follows factors need not hold the weights from before the array.
+        let follows_factors =
+            lists().any(|(list, _)| list.weight_course().is_some_and(|it| it.factors().next().is_some()));
+        (matches!(**array, Edit::ArrayWeights { .. }) && !is_in_place && !follows_factors).then(|| {
+            let synapses = SynapseChoice { projections: Some(Vec::new()), ..SynapseChoice::default() };
+            let nothing = Edit::ArrayWeights { synapses, counts: Vec::new(), weights: Vec::new() };
+            Edit::WithRanges { edit: Box::new(nothing), ranges: ranges.clone() }
+        })
+    }
 }
 
 /// That of a `list` as far as a `new` assignment.
@@ -62,7 +84,7 @@ impl Network {
     }
 
     /// Says that all weights of a `list` lie in a `range` after this `step`.
-    pub(super) fn range_assignment(
+    pub(crate) fn range_assignment(
         &self,
         list: &Projection,
         step: Step,

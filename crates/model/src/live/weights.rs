@@ -5,10 +5,11 @@ use std::ops::Range;
 
 use serde_json::{Value as Json, json};
 
-use super::{Edit, SynapseChoice, tree};
+use super::{Edit, SynapseChoice, SynapseCount, tree};
 use crate::error::{ModelError, Result};
 use crate::{
-    AssignedWeights, Network, NeuronId, NeuronValue, Step, Synapse, SynapseVariable, View, WeightAssignment,
+    AssignedWeights, Network, NeuronId, NeuronValue, Step, SynapseVariable, View, WeightAssignment,
+    packed_weights,
 };
 
 /// The share of one pair of populations in a [`SynapseChoice`].
@@ -86,7 +87,7 @@ impl Network {
         };
         let chosen = self.chosen_synapses(synapses)?;
         let mut pairs = chosen.iter().map(|it| &self.projections[it.projection]);
-        let Some(fixed) = pairs.find(|it| !it.has_own_weights() && self.carries_spikes(it)) else {
+        let Some(fixed) = pairs.find(|it| !it.has_own_weights() && self.has_effect(it)) else {
             return Ok(());
         };
         let [source, target] = [fixed.source, fixed.target].map(|at| &self.populations[at].name);
@@ -116,7 +117,25 @@ impl Network {
             Edit::ScaleAllWeights { synapses, factor } => {
                 (synapses, Box::new(self.scaling(synapses, std::slice::from_ref(factor))?))
             }
-            Edit::ListWeights { synapses, list } => (synapses, Box::new(self.listing(list))),
+            Edit::ListWeights { synapses, list } => {
+                let (counts, weights) =
+                    (self.count_synapses(list), list.iter().map(|it| it.1.weight).collect());
+                return self.weight_assignments(
+                    &Edit::ArrayWeights { synapses: synapses.clone(), counts, weights },
+                    step,
+                );
+            }
+            Edit::ArrayWeights { synapses, counts, weights } => {
+                (synapses, Box::new(self.listing(counts, weights)))
+            }
+            Edit::SingleWeights { synapses, weights } => {
+                let chosen = self.chosen_synapses(synapses)?;
+                if !matches!(&chosen[..], [pair] if weights.iter().all(|it| it.target < pair.targets.size()))
+                {
+                    return Err(foreign());
+                }
+                (synapses, Box::new(|_| Some(AssignedWeights::single(weights.iter().copied()))))
+            }
             Edit::WithRanges { edit, ranges } => {
                 let mut assignments = self.weight_assignments(edit, step)?;
                 for &(index, range) in ranges {
@@ -175,20 +194,28 @@ impl Network {
         })
     }
 
-    fn listing<'a>(&'a self, list: &'a [(u32, Synapse)]) -> impl Fn(&ChosenPair) -> Option<AssignedWeights> {
+    /// What `weights` in the order of a query give to one pair of populations, if that query has found these `counts`.
+    fn listing<'a>(
+        &'a self,
+        counts: &'a [SynapseCount],
+        weights: &'a [f64],
+    ) -> impl Fn(&ChosenPair) -> Option<AssignedWeights> {
+        let starts =
+            counts.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.synapses as usize)));
+        let starts = Vec::from_iter(starts);
         move |chosen: &ChosenPair| {
             let projection = Some(&self.projections[chosen.projection]).filter(|it| it.has_own_weights())?;
-            let [sources, targets] =
-                [projection.source, projection.target].map(|at| &self.populations[at].neurons);
+            let targets = &self.populations[projection.target].neurons;
             let [first, end] = [targets.start, targets.end].map(|target| {
-                list.partition_point(|(number, it)| {
-                    (*number as usize, it.target) < (projection.number, target)
-                })
+                counts.partition_point(|it| (it.projection as usize, it.target) < (projection.number, target))
             });
             let mut lists = vec![Vec::new(); chosen.targets.size() as usize];
-            for (_, synapse) in list.get(first..end)?.iter().filter(|(_, it)| sources.contains(&it.source)) {
-                let position = chosen.targets.position(synapse.target.wrapping_sub(targets.start));
-                position.into_iter().for_each(|position| lists[position as usize].push(synapse.weight));
+            for at in (first..end).filter(|&at| counts[at].sources as usize == projection.source) {
+                if let Some(position) = chosen.targets.position(counts[at].target.wrapping_sub(targets.start))
+                {
+                    lists[position as usize] =
+                        weights.get(starts[at]..)?.get(..counts[at].synapses as usize)?.to_vec();
+                }
             }
             Some(AssignedWeights::Each(lists.into()))
         }
@@ -215,7 +242,11 @@ impl Network {
             AssignedWeights::Same(weight) => entry["weight"] = json!(weight),
             AssignedWeights::Scaled(NeuronValue::Each(factors)) => entry["factor"] = json!(factors[..]),
             AssignedWeights::Scaled(factor) => entry["factor"] = json!(factor.as_constant()),
-            AssignedWeights::Each(lists) => entry["weights"] = json!(lists[..]),
+            AssignedWeights::Each(lists) => entry["weights"] = packed_weights::pack(lists),
+            AssignedWeights::Single(all) => {
+                entry["single_weights"] =
+                    all.iter().map(|it| json!([it.target, it.place, it.weight])).collect()
+            }
             AssignedWeights::Within(range) => entry["range"] = json!(range),
         }
         entry

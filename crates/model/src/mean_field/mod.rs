@@ -83,7 +83,7 @@ pub fn rates_after_hz(network: &Network, steps: Range<Step>) -> Vec<f64> {
         }
     }
     let mut recent = VecDeque::<(Value, WeightQuantiles)>::new();
-    for projection in &network.projections {
+    for projection in network.projections.iter().filter(|it| it.passes_on()) {
         if let Ok(at) = cells.binary_search_by_key(&projection.target, |cell| cell.population) {
             let targets = network.populations[projection.target].neurons.len() as f64;
             // Quantiles of a cut distribution are dear, and many projections have the same weights.

@@ -17,7 +17,7 @@ use crate::rule::CandidatePairs;
 use crate::{
     Current, Drive, End, Ends, EquationModel, IntervalDistribution, NeuronId, NeuronValue, Overlap,
     Positions, Receptor, RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, StateAssignment, Step,
-    SynapseModel, Value, View, WeightAssignment,
+    Symmetry, SynapseModel, Value, View, WeightAssignment,
 };
 
 /// Populations and the projections between them.
@@ -183,6 +183,8 @@ pub struct Projection {
     pub allow_autapses: bool,
     /// Whether the `Fixed*` rules may connect a pair twice. True for the other rules.
     pub allow_multapses: bool,
+    /// Whether each synapse has a mirror image.
+    pub symmetry: Symmetry,
     /// In the unit of the target's model. For a list's column: uniform between its extremes.
     pub weight: Value,
     /// The earlier numerics version whose synapses it has. It is set only to read the synapses of such a run.
@@ -197,6 +199,12 @@ pub struct Projection {
     pub synapse: SynapseModel,
     /// Its weights are multiplied by what a spike carries in these slots of the source's `spike_factors`.
     pub slots: Vec<u32>,
+    /// The slots of the variables of the source that its `on_pre` reads, in the order of the compiled model.
+    pub carried_slots: Vec<u32>,
+    /// The variables of the source that its passes read.
+    pub source_variables: Vec<String>,
+    /// How late all its synapses see those, unless each goes by its own delay.
+    pub value_delay_steps: Option<Step>,
     /// In the order in which they are made.
     pub assignments: Vec<WeightAssignment>,
     /// Of a list in a run that goes on from a state.
@@ -251,7 +259,10 @@ impl Network {
     /// Whether anything in it is drawn as time passes, and so differs from trial to trial.
     pub fn has_noise(&self) -> bool {
         self.populations.iter().any(|population| population.dynamics.has_noise())
-            || self.projections.iter().any(|projection| projection.p_transmit().is_some())
+            || self.projections.iter().any(|projection| {
+                projection.p_transmit().is_some()
+                    || projection.synapse_equations().is_some_and(|it| it.compiled.has_noise())
+            })
     }
 
     /// The neurons that a projection joins.
@@ -268,6 +279,17 @@ impl Network {
     /// A projection's number of synapses. That is exact but for Bernoulli rules, and for how those between
     /// unions fall to each pair of populations.
     pub fn expected_synapses(&self, projection: &Projection) -> f64 {
+        let mirrored =
+            || self.opposite(projection).map_or(0.0, |it| self.expected_draws(&self.projections[it]));
+        match projection.symmetry {
+            Symmetry::None => self.expected_draws(projection),
+            Symmetry::Mirrored => self.expected_draws(projection) + mirrored(),
+            Symmetry::EachPairOnce => self.expected_draws(projection).midpoint(mirrored()),
+        }
+    }
+
+    /// The same for the synapses that its rule gives, before any are mirrored.
+    pub fn expected_draws(&self, projection: &Projection) -> f64 {
         let ends = self.ends(projection);
         if let Some(rule) = projection.rule.spatial() {
             return rule.synapses;
@@ -306,10 +328,15 @@ impl Network {
         self.round_to_steps(shortest)..=self.round_to_steps(longest)
     }
 
+    /// The same for the timing of its spikes and of its synapses' own clock. If it ignores spikes, those have no delay.
+    pub fn spike_delay_steps(&self, projection: &Projection) -> RangeInclusive<Step> {
+        if projection.ignores_spikes() { 0..=0 } else { self.delay_steps(projection) }
+    }
+
     /// Whether some of a projection's synapses may have a delay of 0. Their input is *early*: a spike at the end of one step
     /// acts at the beginning of the next, before the targets' equations are solved.
     pub fn has_zero_delays(&self, projection: &Projection) -> bool {
-        *self.delay_steps(projection).start() == 0
+        *self.spike_delay_steps(projection).start() == 0
     }
 
     /// A spike stamped `s` cannot change the spikes or the samples of this projection's targets before step `s + lookahead`.
@@ -325,8 +352,8 @@ impl Network {
 
     /// The fewest steps from a spike to the step that adds it to the state of this projection's targets, or of its synapses.
     pub fn steps_to_sums(&self, projection: &Projection) -> Step {
-        let to_targets =
-            self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps();
+        let to_targets = self.spike_delay_steps(projection).start()
+            + self.populations[projection.target].input_lag_steps();
         projection
             .stdp()
             .and_then(|stdp| stdp.latency_steps)
@@ -340,9 +367,19 @@ impl Network {
         crate::SynapseModel::Modulator { lookahead, foresight }
     }
 
+    /// The ms of each number of steps that a synapse's delay can have.
+    pub fn delays_ms(&self) -> Vec<f64> {
+        let longest = self.projections.iter().map(|it| *self.delay_steps(it).end()).max().unwrap_or(0);
+        (0..=longest.min(MAX_DELAY_STEPS)).map(|steps| self.time_ms(steps)).collect()
+    }
+
     /// After step `t`, only spikes stamped later than `t - memory` can still be on their way.
     pub fn memory_steps(&self) -> Step {
-        self.projections.iter().map(|projection| self.delay_steps(projection).end() + 1).max().unwrap_or(0)
+        self.projections
+            .iter()
+            .map(|projection| self.spike_delay_steps(projection).end() + 1)
+            .max()
+            .unwrap_or(0)
     }
 }
 

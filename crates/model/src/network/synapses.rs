@@ -30,7 +30,7 @@ impl Projection {
             _ => self.rule == other.rule,
         };
         let [ours, theirs] = [self, other].map(|it| {
-            let ends = (it.source, it.target, &it.parts, it.allow_autapses, it.allow_multapses);
+            let ends = (it.source, it.target, &it.parts, it.allow_autapses, it.allow_multapses, it.symmetry);
             (it.stream, it.own_seed, &it.value_streams, ends, it.delay_ms)
         });
         has_same_rule && ours == theirs
@@ -72,6 +72,11 @@ impl Projection {
         }
     }
 
+    /// The column of its list that has the values of the parameter or the variable with this `name`, if there is one.
+    pub fn column(&self, name: &str) -> Option<&crate::ValueColumn> {
+        self.rule.list()?.columns.get(name)
+    }
+
     /// Whether it only brings a [modulator](SynapseModel::Modulator)'s spikes to its targets.
     pub fn is_modulator(&self) -> bool {
         matches!(self.synapse, SynapseModel::Modulator { .. })
@@ -104,6 +109,11 @@ impl Projection {
 impl Network {
     /// Whether the targets of a `projection` need any spikes of its sources.
     pub fn carries_spikes(&self, projection: &Projection) -> bool {
+        !projection.ignores_spikes() && self.has_effect(projection)
+    }
+
+    /// Whether a `projection` may have any synapses, or modulates those of another.
+    pub fn has_effect(&self, projection: &Projection) -> bool {
         projection.is_modulator() || self.expected_synapses(projection) > 0.0
     }
 
@@ -134,6 +144,10 @@ impl Network {
     /// A name for the samples with each number. Unlike the number, it does not depend on what else is recorded.
     pub fn sample_names(&self) -> impl Iterator<Item = String> {
         let of_weights = self.weight_records().map(|(index, record, _)| {
+            if record.is_at_spikes {
+                let Projection { number, source, .. } = self.projections[index];
+                return format!("projections.{number}.at_spikes.{}", self.populations[source].name);
+            }
             let kind = if record.histogram.is_some() { "histogram" } else { "weights" };
             match self.projections[index].variable_name(record.variable) {
                 SynapseVariable::WEIGHT => format!("projections.{index}.{kind}"),

@@ -16,6 +16,7 @@ fn examples_have_their_stated_sizes() {
         ("hpc-benchmark.toml", 11_250, 126_562_500.0),
         ("song.toml", 1_001, 1e3),
         ("vogels.toml", 10_000, 2e6),
+        ("interneurons.toml", 500, 54_940.0),
         ("bursts.toml", 20_000, 100e6),
         ("sparse.toml", 100_000, 2e6),
         ("halvard-small.json", 128_000, 256e6),

@@ -62,7 +62,8 @@ impl Plan {
         let machines_s = forecaster.machines_s(&profile.busy_s);
         for coupling in forecaster.couplings(&forecaster.bins(self.layout.segments())) {
             let (lock_step, work_s) = (coupling.lock_step, coupling.busiest_s(&machines_s));
-            let room_s = (profile.step_s - work_s - forecaster.poor_link_s(&coupling)).max(0.0);
+            let links_s = forecaster.poor_link_s(&coupling) + coupling.values_s;
+            let room_s = (profile.step_s - work_s - links_s).max(0.0);
             let wait_factor = room_s / lock_step.exposure_s(latency_s, work_s).max(f64::MIN_POSITIVE);
             let is_overrated = forecaster.wait_s(lock_step, work_s) > room_s;
             waits.push((MeasuredWait { lock_step, wait_factor, work_factor }, is_overrated));

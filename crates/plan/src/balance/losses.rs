@@ -23,6 +23,7 @@ impl Balancer<'_> {
         let outlook = self.outlook_after_loss(&last, left);
         let mut forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
         forecaster.is_loading_free = behind.saturating_add(left) == self.rest.end;
+        forecaster.is_final = !self.may_replan;
         let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
         Some(plan.leaving(last.vacancies_among(members)))
     }

@@ -84,6 +84,7 @@ pub struct Balancer<'a> {
     phases: Phases<'a>,
     /// The steps that the run has yet to take, as far as is known.
     rest: Range<Step>,
+    may_replan: bool,
     history: Option<PlanHistory>,
     backoff: MoveBackoff,
     /// The time of all windows so far.
@@ -99,6 +100,7 @@ impl<'a> Balancer<'a> {
             carrier,
             phases: Phases::new(network),
             rest: 0..LONGEST_OUTLOOK,
+            may_replan: true,
             history: None,
             backoff: MoveBackoff::default(),
             now_s: 0.0,
@@ -108,6 +110,11 @@ impl<'a> Balancer<'a> {
     /// The same for a run that ends with the step `until`.
     pub fn until(self, until: Step) -> Self {
         Self { rest: 0..until.min(LONGEST_OUTLOOK), ..self }
+    }
+
+    /// Unless the run `may_replan`, it keeps each plan until a machine comes or goes. So no plan counts on a later move.
+    pub fn replanning(self, may_replan: bool) -> Self {
+        Self { may_replan, ..self }
     }
 
     /// The plan with which a run begins. If none is found that fits the `memory`, it is one that does not.
@@ -241,10 +248,11 @@ impl<'a> Balancer<'a> {
         let is_dear = self.must_last(&plan.machines);
         let relief = self.propose_relief(&mut history, &present, window, memory);
         history.proposed = history.proposed.or(relief.is_some().then_some(Cause::Laggard));
-        let proposal = relief.or_else(|| match is_dear {
+        let mut proposal = relief.or_else(|| match is_dear {
             true => has_probation_ended.then(|| self.propose_return(&history, &present, window, memory))?,
             false => self.propose(&mut history, &present, window, until, memory),
         });
+        proposal.iter_mut().for_each(|it| probation::begin_for_pauses(&mut it.plan, plan, window));
         history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
         history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);
         self.history = Some(history);

@@ -23,6 +23,16 @@ pub(super) fn begin(machine: &mut Machine, cost_s: f64) {
     machine.quiet_s = 0.0;
 }
 
+/// Puts those machines on probation that have lately paused and lose all their neurons with the `next` plan, whatever its reason.
+pub(super) fn begin_for_pauses(next: &mut Plan, present: &Plan, window: &Measured) {
+    let is_emptied = zip(present.working_machines(), next.working_machines()).map(|(now, then)| now && !then);
+    for (place, (machine, is_emptied)) in zip(&mut next.machines, is_emptied).enumerate() {
+        if is_emptied && !machine.is_on_probation() && window.quiet_s(place) < LEAST_PROBATION_S {
+            begin(machine, 0.0);
+        }
+    }
+}
+
 /// Whether a `machine` has been on probation not long ago.
 pub(super) fn is_remembered(machine: &Machine) -> bool {
     machine.quiet_s < TERMS_TO_FORGET * machine.probation_s

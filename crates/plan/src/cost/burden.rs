@@ -10,14 +10,14 @@ use crate::Machine;
 use crate::graph::PopulationGraph;
 
 /// The rate at which a machine of a cluster writes to an ordinary store or reads from it...
-const NETWORK_BYTES_PER_S: f64 = 4e8;
+pub(super) const NETWORK_BYTES_PER_S: f64 = 4e8;
 /// ...and the rate of that store for all machines together, or of one machine's own disk.
 const STORE_BYTES_PER_S: f64 = 1.5e9;
 /// A machine of a cloud, which is at least [`CLOUD_LATENCY_S`] from the others, writes only at this rate.
 const CLOUD_BYTES_PER_S: f64 = 1.5e8;
 const CLOUD_LATENCY_S: f64 = 0.5e-3;
 /// When many machines send at once, the slowest link carries about this much in a round trip.
-const BYTES_A_ROUND_TRIP: f64 = 1e5;
+pub(super) const BYTES_A_ROUND_TRIP: f64 = 1e5;
 /// Neurons are dear to move if building them all and sending their synapses' state takes longer than this.
 const DEAR_S: f64 = 0.7;
 

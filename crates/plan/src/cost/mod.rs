@@ -1,6 +1,7 @@
 //! What computing and waiting cost: first estimated, later measured.
 
 mod burden;
+mod values;
 mod waiting;
 mod workload;
 
@@ -8,6 +9,7 @@ use ranvier_model::{Network, NeuronId, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::burden::{Burden, Burdens, moving_s, sending_s, transfer_s};
+pub(crate) use self::values::{foreign_values, receiving_s};
 pub use self::waiting::MeasuredWaits;
 pub(crate) use self::waiting::{JITTER, LockStep, MeasuredWait};
 pub(crate) use self::workload::{KINDS_OF_WORK, UPDATES, Workload};

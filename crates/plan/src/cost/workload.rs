@@ -25,6 +25,8 @@ pub(crate) struct Workload {
     populations: Vec<PopulationWork>,
     /// Ranges of neurons that cost alike, ascending.
     stretches: Vec<Stretch>,
+    /// For each population, those from the one with its first neuron through the one with the neuron after its last.
+    stretches_near: Vec<Range<usize>>,
 }
 
 #[derive(Clone)]
@@ -105,12 +107,15 @@ impl Workload {
             (*first, *before_s) = (end, stretch.before_s + stretch.neuron_s * f64::from(end - stretch.first));
             Some(stretch)
         });
-        Self { stretches: stretches.collect(), populations }
+        let stretches = Vec::from_iter(stretches);
+        let begun = |neuron: NeuronId| stretches.partition_point(|stretch| stretch.first <= neuron);
+        let near = |it: &PopulationWork| begun(it.neurons.start) - 1..begun(it.neurons.end);
+        Self { stretches_near: populations.iter().map(near).collect(), stretches, populations }
     }
 
     /// The cost of a piece, for a rank that has none of its neighbours.
     pub fn work_s(&self, (population, neurons): &PopulationRange) -> f64 {
-        self.before_s(neurons.end) - self.before_s(neurons.start)
+        self.before_s(*population, neurons.end) - self.before_s(*population, neurons.start)
             + self.overhead_s(*population, neurons.start, self.cuts_tile(*population, neurons.end))
     }
 
@@ -135,7 +140,7 @@ impl Workload {
     pub fn neurons_within(&self, (population, neurons): &PopulationRange, room_s: f64) -> u32 {
         let PopulationWork { neurons: all, tile_neurons, cut_tile_s, .. } = &self.populations[*population];
         let reach = |ends_in_tile| {
-            let end_s = self.before_s(neurons.start) + room_s
+            let end_s = self.before_s(*population, neurons.start) + room_s
                 - self.overhead_s(*population, neurons.start, ends_in_tile);
             let stretch =
                 &self.stretches[self.stretches.partition_point(|it| it.before_s <= end_s).max(1) - 1];
@@ -147,15 +152,17 @@ impl Workload {
         let border_before = |end: NeuronId, grain: u32| (end - (end - all.start) % grain).max(neurons.start);
         let (between_tiles, inside_tile) = (border_before(reach(false), *tile_neurons), reach(true));
         // A cut inside a tile wastes the next rank's time too, so it has to gain more than that.
-        let gain_s = self.before_s(inside_tile) - self.before_s(between_tiles);
+        let gain_s = self.before_s(*population, inside_tile) - self.before_s(*population, between_tiles);
         let pays = between_tiles == neurons.start || gain_s > *cut_tile_s;
         let end = if pays { inside_tile } else { between_tiles };
         let is_long = end - neurons.start >= ALIGNMENT * ALIGNMENT;
         border_before(end, if is_long { ALIGNMENT } else { 1 }) - neurons.start
     }
 
-    fn before_s(&self, neuron: NeuronId) -> f64 {
-        let stretch = self.stretch_of(neuron);
+    /// What all neurons before this `neuron` cost, which is in the `population` or just after it.
+    fn before_s(&self, population: usize, neuron: NeuronId) -> f64 {
+        let near = &self.stretches[self.stretches_near[population].clone()];
+        let stretch = &near[near.partition_point(|stretch| stretch.first <= neuron) - 1];
         stretch.before_s + stretch.neuron_s * f64::from(neuron - stretch.first)
     }
 
@@ -169,9 +176,5 @@ impl Workload {
     fn cuts_tile(&self, population: usize, cut: NeuronId) -> bool {
         let PopulationWork { neurons, tile_neurons, .. } = &self.populations[population];
         cut != neurons.end && !(cut - neurons.start).is_multiple_of(*tile_neurons)
-    }
-
-    fn stretch_of(&self, neuron: NeuronId) -> &Stretch {
-        &self.stretches[self.stretches.partition_point(|stretch| stretch.first <= neuron) - 1]
     }
 }

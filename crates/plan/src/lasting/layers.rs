@@ -57,8 +57,13 @@ impl RunForecaster<'_> {
                 .sum::<f64>()
         };
         let (poolings, layerings) = (self.poolings(), self.layerings());
-        let layouts = poolings.iter().flat_map(|pools| layerings.iter().map(|layers| layout(pools, layers)));
-        layouts.filter(|it| bytes(it) <= MOST_GROWTH * least_bytes).collect()
+        let ways = Vec::from_iter(
+            poolings.iter().flat_map(|pools| layerings.iter().map(move |layers| (pools, layers))),
+        );
+        let layouts = self.map(&ways, |(pools, layers)| {
+            Some(layout(pools, layers)).filter(|it| bytes(it) <= MOST_GROWTH * least_bytes)
+        });
+        layouts.into_iter().flatten().collect()
     }
 
     /// The groups of each layer: with one layer, with more for the hot groups and for the warm ones, and with one for each.

@@ -4,6 +4,7 @@
 
 mod dealing;
 mod layers;
+mod partitioning;
 mod pools;
 mod recovery;
 mod selection;
@@ -23,7 +24,7 @@ use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
 use crate::forecast::{Forecaster, greatest};
 use crate::graph::PopulationGraph;
 use crate::phases::Phase;
-use crate::placement::{Group, Layout, Segment};
+use crate::placement::{Group, Layout, Segment, of_group};
 use crate::search::Moving;
 use crate::{Costs, Delays, Machine, Memory, Options, Placement, Plan};
 
@@ -62,6 +63,8 @@ pub(crate) struct RunForecaster<'a> {
     is_dear: bool,
     /// Whether a rank need not wait for the state of its new neurons, as when they begin at step 0.
     pub is_loading_free: bool,
+    /// Whether the heirs of lost neurons have to keep them for the rest of the run.
+    pub is_final: bool,
     /// The share of its time that a machine loses in stalls, if that has been fitted to a run.
     stalls: Option<f64>,
     /// How many times the usual number of steps are played through.
@@ -100,6 +103,7 @@ impl Outlook {
             is_dear: burdens.are_dear(graph, machines),
             burdens,
             is_loading_free: false,
+            is_final: false,
             stalls: None,
             effort: 1.0,
             held,
@@ -164,7 +168,9 @@ impl RunForecaster<'_> {
         }
         let least = |layouts| self.least(layouts, |layout| self.run_s(layout), options, memory);
         let unpromising = self.split_off_unpromising(&mut layouts);
-        least(layouts).or_else(|| least(unpromising)).unwrap_or(plain)
+        let best = least(layouts).or_else(|| least(unpromising)).unwrap_or(plain);
+        let partitioned = self.partitioned(&best.layout).map(|layout| Plan::of(&self.mean, layout, options));
+        partitioned.filter(|plan| memory.fits(plan)).unwrap_or(best)
     }
 
     /// Plays each of the `layouts` briefly, and takes away all but the best few. That is done only with measured delays, which
@@ -199,18 +205,23 @@ impl RunForecaster<'_> {
     ) -> impl Iterator<Item = Layout> {
         let bound = MOST_UNEVENNESS[usize::from(!self.held.is_empty() || self.is_measured())];
         layouts.dedup();
-        // Before a run's first plan its ranks are idle. Later the planner must not take their cores.
-        let is_parallel =
-            self.held.is_empty() && self.is_played() && self.mean.machines.len() >= PARALLEL_MACHINES;
-        let scores: Vec<f64> = match is_parallel.then(|| ThreadPoolBuilder::new().build()) {
-            Some(Ok(pool)) => pool.install(|| layouts.par_iter().map(&score).collect()),
-            _ => layouts.iter().map(score).collect(),
-        };
+        let scores = self.map(&layouts, score);
         let mut scored = Vec::from_iter(
             zip(layouts, scores).map(|(it, score)| (self.unevenness(&it).max(bound), score, it)),
         );
         scored.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
         scored.into_iter().map(|(.., layout)| layout)
+    }
+
+    /// Applies a function to `each` of some `items`, on all cores if that pays and they are free.
+    fn map<T: Sync, R: Send>(&self, items: &[T], each: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        // Before a run's first plan its ranks are idle. Later the planner must not take their cores.
+        let is_parallel =
+            self.held.is_empty() && self.is_played() && self.mean.machines.len() >= PARALLEL_MACHINES;
+        match is_parallel.then(|| ThreadPoolBuilder::new().build()) {
+            Some(Ok(pool)) => pool.install(|| items.par_iter().map(&each).collect()),
+            _ => items.iter().map(each).collect(),
+        }
     }
 
     /// The most state that a working machine has for its cores, over the mean. That of light neurons counts as even.
@@ -326,7 +337,7 @@ impl RunForecaster<'_> {
     /// The spans that nobody holds, each with its group.
     fn orphans(&self) -> Vec<(usize, Range<u32>)> {
         let unheld = self.mean.lines.iter().enumerate().flat_map(|(group, line)| {
-            let gaps = gaps(&line.whole(), self.held.iter().filter(|it| it.group == group));
+            let gaps = gaps(&line.whole(), of_group(self.held, group).iter());
             gaps.into_iter().map(move |span| (group, span))
         });
         unheld.collect()

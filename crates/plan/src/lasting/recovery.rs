@@ -53,8 +53,9 @@ impl RunForecaster<'_> {
         let (best, _) = self.least_fitting(&dealings, |it| it.rest_s, options, memory)?;
         let run_s = |it: &Dealing| {
             let new = self.new_in(&it.layout);
-            let gathered_s = REPAYMENT * self.handover_s(&it.layout, &best.layout) + best.rest_s;
-            self.taking_up_s(&new) + self.catching_up_s(&new, steps_behind) + it.rest_s.min(gathered_s)
+            let gathered_s = || REPAYMENT * self.handover_s(&it.layout, &best.layout) + best.rest_s;
+            let rest_s = if self.is_final { it.rest_s } else { it.rest_s.min(gathered_s()) };
+            self.taking_up_s(&new) + self.catching_up_s(&new, steps_behind) + rest_s
         };
         self.least_fitting(&dealings, run_s, options, memory).map(|(_, plan)| plan)
     }
@@ -147,7 +148,12 @@ impl RunForecaster<'_> {
 /// What the ranks have of some `segments`, and not among the `others`, which are in order.
 pub(super) fn without(segments: &[Segment], others: &[Segment]) -> Vec<Segment> {
     let rest = segments.iter().flat_map(|segment| {
-        let own = others.iter().filter(|it| (it.group, it.rank) == (segment.group, segment.rank));
+        let first =
+            others.partition_point(|it| (it.group, it.span.end) <= (segment.group, segment.span.start));
+        let overlapping = others[first..]
+            .iter()
+            .take_while(|it| it.group == segment.group && it.span.start < segment.span.end);
+        let own = overlapping.filter(|it| it.rank == segment.rank);
         gaps(&segment.span, own).into_iter().map(move |span| Segment { span, ..*segment })
     });
     rest.collect()

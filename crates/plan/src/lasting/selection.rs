@@ -185,6 +185,10 @@ impl Memory for WithRoomToSpare<'_> {
         self.0.holds(&Self::on_smaller_machines(plan), machine)
     }
 
+    fn overfull(&self, plan: &Plan) -> Vec<usize> {
+        self.0.overfull(&Self::on_smaller_machines(plan))
+    }
+
     fn check(&self, plan: &Plan) -> Result<(), String> {
         self.0.check(&Self::on_smaller_machines(plan))
     }

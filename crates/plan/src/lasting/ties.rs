@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bit_set::BitSet;
 use fastrand::Rng;
 use ranvier_model::Step;
 
@@ -107,23 +108,25 @@ impl Ties {
         let cadence = Cadence::new(shortest_lookahead.into_iter(), true);
         let usual = Delays::usual(forecaster.machines);
 
+        // Machines with the same groups have as many peers.
+        let mut batches_by_groups = BTreeMap::new();
         let machines = owned.iter().enumerate().map(|(index, (&place, own))| {
-            let peers = sources[index].iter().filter(|(group, _)| own.contains(group));
-            let peers = tightest(
-                peers.flat_map(|&(group, lookahead)| members[group].iter().map(move |&it| (it, lookahead))),
-            );
-            let batches: f64 =
-                peers.iter().filter(|it| it.0 != index).map(|it| 1.0 / f64::from(cadence.period(it.1))).sum();
+            let batches = *batches_by_groups.entry(own).or_insert_with(|| {
+                let shared = sources[index].iter().filter(|(group, _)| own.contains(group));
+                batches_a_step(index, shared.copied().collect(), &members, cadence)
+            });
             let input = |&(sender, lookahead): &(usize, Step)| Input {
                 sender,
                 lookahead: lookahead as usize,
                 period: cadence.period(lookahead) as usize,
             };
             let machine = &forecaster.machines[place];
+            let values_s = forecaster
+                .values_s(place, &Vec::from_iter(own.iter().copied()), |group| members[group].len());
             TiedMachine {
                 place,
                 inputs: senders[index].iter().map(input).collect(),
-                messages_s: PEER_S * batches / machine.power(),
+                messages_s: PEER_S * batches / machine.power() + values_s,
                 extra_latency_s: machine.extra_latency_s,
                 delays: machine.delays.or(usual),
             }
@@ -228,6 +231,9 @@ fn senders(index: usize, sources: &[(usize, Step)], members: &[Vec<usize>]) -> V
     let (mut sources, mut senders) = (sources.to_vec(), BTreeMap::new());
     sources.sort_by_key(|&(_, lookahead)| lookahead);
     for (group, lookahead) in sources {
+        if senders.len() == MOST_SENDERS {
+            break;
+        }
         // Of a wide group each machine takes other members, spread over all of it.
         let stride = members[group].len().div_ceil(MOST_SENDERS + 1);
         let spread = members[group].iter().skip((index + 1) % stride).step_by(stride);
@@ -240,7 +246,24 @@ fn senders(index: usize, sources: &[(usize, Step)], members: &[Vec<usize>]) -> V
     senders.into_iter().collect()
 }
 
-/// Each of some groups or machines once, with its least lookahead.
+/// How many batches the machine with this `index` gets in a step from the other `members` of its `groups`. Each group comes
+/// with its lookahead, and a machine that shares several sends as often as the tightest needs.
+fn batches_a_step(
+    index: usize,
+    mut groups: Vec<(usize, Step)>,
+    members: &[Vec<usize>],
+    cadence: Cadence,
+) -> f64 {
+    groups.sort_by_key(|&(_, lookahead)| lookahead);
+    let mut counted: BitSet = BitSet::from_iter([index]);
+    let batches = groups.into_iter().map(|(group, lookahead)| {
+        let further = members[group].iter().filter(|&&member| counted.insert(member)).count();
+        further as f64 / f64::from(cadence.period(lookahead))
+    });
+    batches.sum()
+}
+
+/// Each of some groups once, with its least lookahead.
 fn tightest(ties: impl Iterator<Item = (usize, Step)>) -> Vec<(usize, Step)> {
     let mut ties = Vec::from_iter(ties);
     ties.sort_unstable();

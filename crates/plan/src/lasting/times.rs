@@ -67,8 +67,14 @@ impl Plan {
         let moving_s = settled.as_ref().map_or(0.0, |it| future.handover_s(&dealt.layout, &it.layout));
         let layout = &settled.as_ref().unwrap_or(&dealt).layout;
         let slowdown_s = (future.stepping_s(layout) - undisturbed.stepping_s(&self.layout)).max(0.0);
-        let replay_s = future.taking_up_s(&inherited) + past.catching_up_s(&inherited, behind.into());
-        Some(DETECTION_S + replay_s + moving_s + slowdown_s)
+        let catching_up_s = if network.is_coupled() {
+            // All ranks load the last commit, and take its steps again.
+            let again = past.times(&dealt.layout);
+            again.stepping_s + if has_commit { again.saving_s } else { 0.0 }
+        } else {
+            past.catching_up_s(&inherited, behind.into())
+        };
+        Some(DETECTION_S + future.taking_up_s(&inherited) + catching_up_s + moving_s + slowdown_s)
     }
 
     fn outlook(&self, graph: &PopulationGraph, steps: Range<Step>, work_factor: f64) -> Outlook {
@@ -76,7 +82,7 @@ impl Plan {
         if !Burdens::new(graph).are_dear(graph, &self.machines) {
             // Other plans will follow the rates, and share each phase's events as this one shares its own.
             let events = |rates_hz: &[f64]| {
-                graph.edges.iter().map(|it| rates_hz[it.source] * it.synapses).sum::<f64>()
+                graph.spike_edges().map(|it| rates_hz[it.source] * it.synapses).sum::<f64>()
             };
             for phase in &mut phases {
                 let growth = (events(&phase.rates_hz) + 1.0) / (events(self.rates_hz()) + 1.0);

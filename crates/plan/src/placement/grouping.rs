@@ -18,6 +18,9 @@ const LEAST_GAP: f64 = 1.5;
 /// take in this share of all the smaller group's ties.
 const LEAST_SHARE: f64 = 0.15;
 
+/// With this lookahead one batch travels while the next is computed, so a link between machines costs little.
+const RELAXED_LOOKAHEAD: Step = 4;
+
 /// The groups of a network: those that its delays set apart, or else those that are joined only sparsely.
 pub(crate) fn groups(graph: &PopulationGraph, placement: Placement) -> Vec<Group> {
     let group = |populations| Group { populations, is_interleaved: placement == Placement::Interleaved };
@@ -35,10 +38,45 @@ pub(crate) fn groups(graph: &PopulationGraph, placement: Placement) -> Vec<Group
             apart => apart.or(sparse).unwrap_or(single),
         }
     };
+    let grouping =
+        if placement == Placement::Interleaved { grouping } else { with_coupled_sets(graph, grouping) };
     if placement == Placement::Auto && graph.has_space() {
         return with_sheets(graph, grouping);
     }
     grouping.into_iter().map(group).collect()
+}
+
+/// Puts populations that read each other's variables without delay into one group, since they exchange those in every step. They
+/// have it to themselves if their other ties are slow. Then they stay on one machine even if their area needs several.
+fn with_coupled_sets(graph: &PopulationGraph, grouping: Grouping) -> Grouping {
+    let instant = Vec::from_iter(graph.value_edges().filter(|edge| edge.lookahead == 1));
+    if instant.is_empty() {
+        return grouping;
+    }
+    let (mut sets, mut is_coupled) =
+        (DisjointSet::with_len(graph.populations()), vec![false; graph.populations()]);
+    for edge in instant {
+        sets.join(edge.source, edge.target);
+        (is_coupled[edge.source], is_coupled[edge.target]) = (true, true);
+    }
+    let group_of = graph.group_of(&grouping);
+    let mut is_tight = vec![false; grouping.len()];
+    for edge in graph.edges.iter().filter(|edge| edge.lookahead < RELAXED_LOOKAHEAD) {
+        let is_inside_set = is_coupled[edge.source] && sets.is_joined(edge.source, edge.target);
+        if group_of[edge.source] == group_of[edge.target] && !is_inside_set {
+            is_tight[group_of[edge.source]] = true;
+        }
+    }
+    for (group, is_tight) in grouping.iter().zip(is_tight) {
+        let staying = Vec::from_iter(group.iter().filter(|&&population| is_tight || !is_coupled[population]));
+        staying.windows(2).for_each(|pair| _ = sets.join(*pair[0], *pair[1]));
+    }
+    // The populations keep their order, in which those with close ties lie side by side.
+    let mut joined = BTreeMap::<usize, Vec<usize>>::new();
+    for population in grouping.into_iter().flatten() {
+        joined.entry(sets.root_of(population)).or_default().push(population);
+    }
+    joined.into_values().collect()
 }
 
 /// Makes one interleaved group of all that rules of distance join. The same fraction of each of its populations is

@@ -86,6 +86,12 @@ impl Layout {
     }
 }
 
+/// Those of the sorted `segments` that are of this group.
+pub(crate) fn of_group(segments: &[Segment], group: usize) -> &[Segment] {
+    &segments
+        [segments.partition_point(|it| it.group < group)..segments.partition_point(|it| it.group <= group)]
+}
+
 /// The parts that two lists of ranges have in common, each with the index of its range in either list.
 /// Both lists are ascending, and neither overlaps itself.
 pub(crate) fn overlaps(

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ranvier_model::{Network, PopulationRange};
 
 use super::{Layout, Line};
+use crate::graph::Edge;
 use crate::{PopulationSet, Rank};
 
 pub(crate) struct Ownership {
@@ -73,6 +74,11 @@ impl Ownership {
 
     pub fn populations(&self, rank: Rank) -> PopulationSet {
         self.pieces(rank).map(|(population, _)| population).collect()
+    }
+
+    /// Whether the two populations of an `edge` are not both wholly in one rank.
+    pub fn is_crossed_by(&self, edge: &Edge) -> bool {
+        self.owners[edge.source].len() != 1 || self.owners[edge.source] != self.owners[edge.target]
     }
 
     /// The ranks that own some of `population`, ascending.

@@ -32,16 +32,8 @@ struct DirectChannel {
 
 impl<'a> Direct<'a> {
     pub fn new(graph: &'a PopulationGraph<'a>, ownership: &'a Ownership, overlap: bool) -> Self {
-        let sole_owners: Vec<Option<Rank>> = (0..graph.populations())
-            .map(|population| {
-                let mut owners = ownership.owners(population);
-                owners.next().filter(|_| owners.next().is_none())
-            })
-            .collect();
-        let crosses = |edge: &&Edge| {
-            sole_owners[edge.source].is_none() || sole_owners[edge.source] != sole_owners[edge.target]
-        };
-        let lookaheads = graph.edges.iter().filter(crosses).map(|edge| edge.lookahead);
+        let crossing = graph.spike_edges().filter(|edge| ownership.is_crossed_by(edge));
+        let lookaheads = crossing.map(|edge| edge.lookahead);
         let unknown = || ownership.working_ranks().into_iter().map(|rank| (rank, OnceCell::new())).collect();
         let territories = graph.has_space().then(unknown);
         Self { graph, ownership, cadence: Cadence::new(lookaheads, overlap), territories }
@@ -50,7 +42,7 @@ impl<'a> Direct<'a> {
     pub fn routes(&self, rank: Rank) -> Routes {
         let own = self.ownership.populations(rank);
         let (mut needs, mut supplies) = (BTreeMap::<usize, Bundle>::new(), BTreeMap::<usize, Bundle>::new());
-        for edge in &self.graph.edges {
+        for edge in self.graph.spike_edges() {
             if own.contains(edge.target) {
                 needs.entry(edge.source).or_default().add(edge);
             }
@@ -59,7 +51,7 @@ impl<'a> Direct<'a> {
             }
         }
         let of_own = |end: fn(&Edge) -> usize| -> Vec<&Projection> {
-            let edges = self.graph.edges.iter().filter(|edge| own.contains(end(edge)));
+            let edges = self.graph.spike_edges().filter(|edge| own.contains(end(edge)));
             edges.map(|edge| &self.graph.network.projections[edge.projection]).collect()
         };
         let (incoming, outgoing) = (of_own(|edge| edge.target), of_own(|edge| edge.source));
@@ -89,7 +81,7 @@ impl<'a> Direct<'a> {
                 merges: Vec::new(),
             })
         });
-        Routes { inbound: inbound.collect(), outbound: outbound.collect() }
+        Routes { inbound: inbound.collect(), outbound: outbound.collect(), ..Routes::default() }
     }
 
     /// How many messages a rank sends in the time between two on the tightest link.

@@ -78,7 +78,7 @@ impl Grouped {
         }
 
         let mut feeds = vec![BTreeMap::<usize, PopulationSet>::new(); plan.groups.len()];
-        for edge in &graph.edges {
+        for edge in graph.spike_edges() {
             let (source, target) = (plan.group_of[edge.source], plan.group_of[edge.target]);
             plan.groups[source].inner.populations.insert(edge.source);
             let group = &mut plan.groups[target];

@@ -5,6 +5,7 @@ mod direct;
 mod grouped;
 mod scheme;
 mod tree;
+mod values;
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use ranvier_model::{NeuronId, Step};
 
 pub(crate) use self::cadence::Cadence;
 pub(crate) use self::scheme::Scheme;
+pub use self::values::ValueRoute;
 use crate::{PopulationSet, Rank};
 
 /// Tells apart the channels from one rank to another. Both ends derive the same number.
@@ -27,6 +29,10 @@ pub struct Routes {
     pub inbound: Vec<Inbound>,
     /// No two have the same receiver and channel.
     pub outbound: Vec<Outbound>,
+    /// The channels that bring the values of coupled neurons, ascending by sender.
+    pub inbound_values: Vec<ValueRoute>,
+    /// Those that take this rank's values to others, ascending by receiver.
+    pub outbound_values: Vec<ValueRoute>,
 }
 
 /// A channel into this rank.
@@ -89,6 +95,7 @@ impl Routes {
     pub fn peers(&self) -> Vec<Rank> {
         let senders = self.inbound.iter().map(|channel| channel.from);
         let mut peers: Vec<Rank> = senders.chain(self.outbound.iter().map(|channel| channel.to)).collect();
+        peers.extend(self.inbound_values.iter().chain(&self.outbound_values).map(|channel| channel.peer));
         peers.sort_unstable();
         peers.dedup();
         peers

@@ -1,11 +1,13 @@
 //! Which kind of routes a plan has.
 
+use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 use super::Routes;
 use super::direct::Direct;
 use super::grouped::Grouped;
 use super::tree::FAN_OUT;
+use super::values::ValueRouter;
 use crate::graph::PopulationGraph;
 use crate::machine::hosts;
 use crate::placement::{Layout, Ownership};
@@ -79,10 +81,12 @@ impl Scheme {
         machines: &[Machine],
         rank: Rank,
     ) -> Routes {
-        match self.grouped(graph, ownership, machines) {
+        let of_spikes = match self.grouped(graph, ownership, machines) {
             Some(grouped) => grouped.routes(graph, ownership, rank),
             None => Direct::new(graph, ownership, self.overlap).routes(rank),
-        }
+        };
+        let values = ValueRouter::new(graph, ownership, self.overlap);
+        Routes { inbound_values: values.inbound(rank), outbound_values: values.outbound(rank), ..of_spikes }
     }
 
     /// By all ranks together. Direct routes can have ranks x ranks channels, so of many ranks only a sample is counted.
@@ -92,14 +96,20 @@ impl Scheme {
         ownership: &Ownership,
         machines: &[Machine],
     ) -> f64 {
-        if let Some(grouped) = self.grouped(graph, ownership, machines) {
-            return grouped.messages_per_step();
-        }
-        let (direct, working) = (Direct::new(graph, ownership, self.overlap), ownership.working_ranks());
-        let sample = working.iter().step_by(1 + working.len() / (2 * MOST_DIRECT_RANKS));
+        let working = ownership.working_ranks();
+        let sample = working.iter().copied().step_by(1 + working.len() / (2 * MOST_DIRECT_RANKS));
         let scale = working.len() as f64 / sample.len().max(1) as f64;
-        let channels = sample.flat_map(|&rank| direct.routes(rank).outbound);
-        channels.map(|channel| scale / f64::from(channel.period)).fold(0.0, |sum, it| sum + it)
+        let add = |sum: f64, period: Step| sum + scale / f64::from(period);
+        let of_spikes = match self.grouped(graph, ownership, machines) {
+            Some(grouped) => grouped.messages_per_step(),
+            None => {
+                let direct = Direct::new(graph, ownership, self.overlap);
+                let channels = sample.clone().flat_map(|rank| direct.routes(rank).outbound);
+                channels.map(|channel| channel.period).fold(0.0, add)
+            }
+        };
+        let values = ValueRouter::new(graph, ownership, self.overlap);
+        sample.flat_map(|rank| values.outbound(rank)).map(|channel| channel.period).fold(of_spikes, add)
     }
 
     fn grouped(

@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::bisection::shortest;
 use crate::Rank;
 use crate::forecast::{Bin, Forecaster};
-use crate::placement::Segment;
+use crate::placement::{Segment, of_group};
 
 /// A rank within this share of its quota neither gives nor takes, which keeps crumbs from being moved.
 const SLACK: f64 = 0.02;
@@ -208,10 +208,4 @@ impl Cutter<'_> {
             }
         }
     }
-}
-
-/// Those of the sorted `segments` that are of this group.
-fn of_group(segments: &[Segment], group: usize) -> &[Segment] {
-    &segments
-        [segments.partition_point(|it| it.group < group)..segments.partition_point(|it| it.group <= group)]
 }

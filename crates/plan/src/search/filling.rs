@@ -3,7 +3,7 @@
 //! The lines of all groups are laid end to end, in one row. Each machine in turn takes the longest stretch that it can
 //! both hold, and compute in a given time. If the row can be cut so that it fits at all, enough time finds such a cut.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::bisection::shortest;
 use crate::Rank;
@@ -57,8 +57,12 @@ impl<'a> Filler<'a> {
             };
             if later == 0 && !(end == self.row_end() && holds(end)) {
                 return None;
-            } else if later > 0 && end > start && !holds(end) {
-                end = last_that_holds(start..end, holds);
+            } else if later > 0 && end > start {
+                end = last_that_holds(
+                    start..=end,
+                    (self.row_end() / machines.len() as u32).saturating_mul(2),
+                    holds,
+                );
             }
             segments.extend(self.among_ranks(machine, start..end));
             start = end;
@@ -118,9 +122,17 @@ impl<'a> Filler<'a> {
     }
 }
 
-/// About the last of some `ends` for which something `holds`. It does for the first, and not for the one beyond them.
-fn last_that_holds(mut ends: Range<u32>, holds: impl Fn(u32) -> bool) -> u32 {
-    let first = ends.start;
+/// About the last of some `ends` for which something `holds`, as it does for the first. Asking about a long stretch takes long,
+/// so it begins with one of the `likely` length, and doubles that.
+fn last_that_holds(ends: RangeInclusive<u32>, likely: u32, holds: impl Fn(u32) -> bool) -> u32 {
+    let (first, last) = ends.into_inner();
+    let mut ends = first..last.min(first.saturating_add(likely.max(1)));
+    while holds(ends.end) {
+        if ends.end == last {
+            return last;
+        }
+        ends = ends.end..last.min(ends.end.saturating_add(ends.end - first));
+    }
     while ends.end - ends.start > ((ends.start - first) / PARTS_OF_A_STRETCH).max(1) {
         let middle = ends.start.midpoint(ends.end);
         *(if holds(middle) { &mut ends.start } else { &mut ends.end }) = middle;

@@ -4,6 +4,7 @@ mod bisection;
 mod cutting;
 mod filling;
 mod packing;
+mod rooms;
 
 use std::collections::BTreeSet;
 
@@ -64,7 +65,7 @@ pub(crate) struct Search<'a> {
     /// What the ranks own now, in order. The neurons of a lost machine are in no segment.
     pub held: &'a [Segment],
     pub moving: Moving,
-    /// The machines that are to get no neurons.
+    /// The machines that are to get no neurons, ascending.
     pub left_out: &'a [usize],
 }
 
@@ -110,8 +111,7 @@ impl Search<'_> {
     fn best_on(&self, least_machines: usize) -> (Layout, usize) {
         let forecaster = self.forecaster;
         let present = self.holds_all().then(|| Layout::new(forecaster.groups.to_vec(), self.held.to_vec()));
-        let is_allowed =
-            self.held.iter().all(|it| !self.left_out.contains(&forecaster.hosts[it.rank as usize]));
+        let is_allowed = self.held.iter().all(|it| self.may_work(forecaster.hosts[it.rank as usize]));
         let present = present
             .filter(|_| is_allowed)
             .map(|layout| (layout.working_machine_count(forecaster.machines), layout));
@@ -149,7 +149,7 @@ impl Search<'_> {
         let best_first = self.best_first(&present);
         let is_allowed = |bins: &Vec<Bin>| {
             machine_count(bins) >= least_machines
-                && bins.iter().flat_map(|bin| &bin.machines).all(|machine| best_first.contains(machine))
+                && bins.iter().flat_map(|bin| &bin.machines).all(|&machine| self.may_work(machine))
         };
         let mended = packer.mended(present.clone(), &best_first).into_iter().filter(is_allowed);
         let mut scored = Vec::from_iter(mended.map(|bins| (score(&bins), bins)));
@@ -200,8 +200,7 @@ impl Search<'_> {
         let machines = self.forecaster.machines;
         let mut merits: Vec<f64> = machines.iter().map(|machine| machine.power()).collect();
         present.iter().flat_map(|bin| &bin.machines).for_each(|&machine| merits[machine] *= HEAD_START);
-        let mut order =
-            Vec::from_iter((0..machines.len()).filter(|machine| !self.left_out.contains(machine)));
+        let mut order = Vec::from_iter((0..machines.len()).filter(|&machine| self.may_work(machine)));
         order.sort_by(|&a, &b| {
             machines[a]
                 .extra_latency_s
@@ -258,6 +257,10 @@ impl Search<'_> {
         let step_s = self.forecaster.step_of_bins_s(bins, machines_s) + price * mean_s;
         let staying_share = staying_neurons as f64 / f64::from(self.forecaster.graph.network.neuron_count());
         step_s * (1.0 + self.moving.price * self.moving.counted(1.0 - staying_share))
+    }
+
+    fn may_work(&self, machine: usize) -> bool {
+        self.left_out.binary_search(&machine).is_err()
     }
 
     fn holds_all(&self) -> bool {

@@ -8,9 +8,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Add;
 
+use ordered_float::OrderedFloat;
 use ranvier_model::Step;
 
 use super::bisection::shortest;
+use super::rooms::{Room, Rooms};
 use crate::cost::LockStep;
 use crate::forecast::{Bin, Forecaster};
 use crate::placement::Segment;
@@ -127,6 +129,13 @@ impl<'a> Packer<'a> {
             bin_of[machine].into_iter().for_each(|bin: usize| bins[bin].reserved_s += work_s);
         }
 
+        let mut rooms = Rooms::default();
+        let room = |bin: &OpenBin| {
+            let spare_s = spare_s(bin.totals);
+            Room { spare_s, unreserved_s: spare_s - bin.reserved_s, is_shared: bin.totals.machines > 1 }
+        };
+        bins.iter().enumerate().for_each(|(index, bin)| rooms.set(index, Some(room(bin))));
+
         // The bits of positive numbers are in the order of the numbers.
         let mut queue: BinaryHeap<_> = self
             .groups
@@ -135,11 +144,17 @@ impl<'a> Packer<'a> {
             .map(|(group, it)| (it.work_s.to_bits(), Reverse(group), true))
             .collect();
         while let Some((_, Reverse(group), is_first_turn)) = queue.pop() {
-            let fits = |totals: Totals| step_s(totals + self.groups[group]) <= limit_s;
+            let fits = |totals: Totals| {
+                let totals = totals + self.groups[group];
+                totals.computing_s() <= limit_s && step_s(totals) <= limit_s
+            };
             let mut homes = Vec::new();
             for &(machine, work_s) in &self.homes[group] {
                 let Some(bin) = bin_of[machine] else { continue };
-                bins[bin].reserved_s -= if is_first_turn { work_s } else { 0.0 };
+                if is_first_turn {
+                    bins[bin].reserved_s -= work_s;
+                    rooms.set(bin, Some(room(&bins[bin])));
+                }
                 // A dearer group may have taken its place there.
                 if spare_s(bins[bin].totals) >= work_s.min(limit_s * self.forecaster.power(machine)) / 2.0
                     && !homes.contains(&bin)
@@ -147,8 +162,6 @@ impl<'a> Packer<'a> {
                     homes.push(bin);
                 }
             }
-            let others = (0..bins.len()).filter(|&bin| bins[bin].totals.machines > 0);
-            let room_s = |bin: usize| spare_s(bins[bin].totals) - bins[bin].reserved_s;
 
             let mut chosen = take_until(homes.iter().copied(), &bins, fits);
             if chosen.is_none() && is_first_turn {
@@ -157,18 +170,11 @@ impl<'a> Packer<'a> {
                 continue;
             }
             if chosen.is_none() && homes.len() <= 1 {
-                // The machines of a split group have the least time to lose, so they are the last to get more.
-                let takers = others.clone().filter(|&bin| fits(bins[bin].totals));
-                let takers = takers.map(|bin| (bins[bin].totals.machines > 1, room_s(bin), bin));
-                chosen =
-                    takers.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1))).map(|(.., bin)| vec![bin]);
+                chosen = rooms.best_that(|bin| fits(bins[bin].totals)).map(|bin| vec![bin]);
             }
             if chosen.is_none() {
-                let mut others: Vec<_> =
-                    others.filter(|bin| !homes.contains(bin)).map(|bin| (room_s(bin), bin)).collect();
-                others.sort_by(|a, b| b.0.total_cmp(&a.0));
-                chosen =
-                    take_until(homes.into_iter().chain(others.into_iter().map(|(_, bin)| bin)), &bins, fits);
+                let others = rooms.roomiest_first().filter(|bin| !homes.contains(bin));
+                chosen = take_until(homes.iter().copied().chain(others), &bins, fits);
             }
 
             let chosen = chosen?;
@@ -179,7 +185,9 @@ impl<'a> Packer<'a> {
             };
             for &bin in &chosen {
                 merged.absorb(&mut bins[bin]);
+                rooms.set(bin, None);
             }
+            rooms.set(chosen[0], Some(room(&merged)));
             merged.bin.machines.iter().for_each(|&machine| bin_of[machine] = Some(chosen[0]));
             bins[chosen[0]] = merged;
         }
@@ -240,12 +248,13 @@ impl<'a> Packer<'a> {
         let mut totals: Vec<_> = bins.iter().map(|bin| self.totals(bin)).collect();
         let mut is_employed = vec![false; self.forecaster.machines.len()];
         bins.iter().flat_map(|bin| &bin.machines).for_each(|&machine| is_employed[machine] = true);
+        let mut by_time =
+            BinaryHeap::from_iter(totals.iter().map(|it| OrderedFloat(it.computing_s())).zip(0..));
         for &machine in machines.iter().filter(|&&machine| !is_employed[machine]) {
-            let slowest =
-                (0..bins.len()).max_by(|&a, &b| totals[a].computing_s().total_cmp(&totals[b].computing_s()));
-            let Some(slowest) = slowest else { return };
+            let Some((_, slowest)): Option<(_, usize)> = by_time.pop() else { return };
             bins[slowest].machines.push(machine);
             totals[slowest] = totals[slowest] + self.machine(machine);
+            by_time.push((OrderedFloat(totals[slowest].computing_s()), slowest));
         }
     }
 

@@ -8,7 +8,7 @@ use ranvier_plan::{
     Balancer, Carrier, DelayHistogram, Delays, Machine, Memory, Options, Placement, Plan, Unlimited,
 };
 
-use crate::fixtures::{MemoryOf, example, machines, working};
+use crate::fixtures::{MemoryOf, example, machines, wired, working};
 use crate::world::{World, learning_network};
 
 const STEPS: u32 = 100_000;
@@ -80,6 +80,23 @@ fn the_more_work_and_the_fewer_late_messages_the_more_machines_work() {
     let used = |network, late_share| working(&plan(network, &members(16, late_share), &Unlimited));
     let figures = [used(&small, 0.5), used(&large, 0.5), used(&large, 0.0)];
     assert!(figures[0] < figures[1] && figures[1] < figures[2] && figures[2] >= 14, "{figures:?}");
+}
+
+#[test]
+fn areas_that_short_delays_join_share_a_machine_and_none_gets_more_of_them() {
+    // A ring of equal areas has long delays. Each area also has one distant partner, with a short delay.
+    const AREAS: usize = 32;
+    let partner = |area: usize| (area + AREAS / 2 - 3 + 6 * (area % 2)) % AREAS;
+    let inputs = |it| [(it, it, 2000, 8), ((it + 1) % AREAS, it, 50, 200), (partner(it), it, 50, 30)];
+    let network = wired("iaf_psc_exp", &[30_000; AREAS], &Vec::from_iter((0..AREAS).flat_map(inputs)));
+    let plan = plan(&network, &members(8, 0.0), &Unlimited);
+    let owned = Vec::from_iter((0..8).map(|rank| plan.owned(&network, rank)));
+    let owner = |area: usize| {
+        let first = network.populations[area].neurons.start;
+        owned.iter().position(|ranges| ranges.iter().any(|it| it.contains(&first)))
+    };
+    assert!((0..AREAS).all(|area| partner(partner(area)) == area && owner(area) == owner(partner(area))));
+    assert!(owned.iter().all(|ranges| ranges.iter().map(|it| it.len()).sum::<usize>() == 4 * 30_000));
 }
 
 /// Any plan fits whose working machines have so many bytes together.

@@ -130,6 +130,33 @@ fn it_gets_no_neurons_while_it_still_pauses_under_any_leader_and_some_once_it_ha
 }
 
 #[test]
+fn nor_does_one_that_pauses_and_has_lost_its_neurons_to_a_plan_for_fewer_machines() {
+    let network = ordinary_network(3, 2, 0);
+    let shrunk = |pausing: Option<usize>| {
+        let mut world = World::new(&network, machines(8, 1, 8, 8), 100e-6);
+        world.run(10.0);
+        assert_eq!(world.machines_used().len(), 8);
+        // The pauses are far too short to be a reason for a move.
+        pausing.into_iter().for_each(|machine| world.pauses[machine] = 0.001);
+        world.round_trip_s = 0.1;
+        world.run(100.0);
+        world
+    };
+    let grown = |mut world: World| {
+        world.round_trip_s = 100e-6;
+        world.run(1000.0);
+        world.machines_used()
+    };
+    let sound = shrunk(None);
+    let (few, many) = (sound.machines_used(), grown(sound));
+    let returning = *many.iter().find(|it| !few.contains(it)).expect("a quick network takes more machines");
+    let world = shrunk(Some(returning));
+    assert!(!world.machines_used().contains(&returning));
+    let used = grown(world);
+    assert!(!used.contains(&returning) && used.len() > few.len(), "{returning} in {used:?}");
+}
+
+#[test]
 fn one_whose_fault_shows_only_at_work_is_tried_ever_more_rarely() {
     with_each_network(8, |settled, move_s| {
         let mut world = settled();

@@ -171,6 +171,19 @@ fn idle_machines_replay_side_by_side_and_keep_their_neurons_if_the_end_is_near()
 }
 
 #[test]
+fn heirs_that_have_to_keep_their_neurons_are_chosen_for_the_rest_of_the_run() {
+    let (network, behind, until) = (learning_network(2, 13, 4), 990_000, 3_000_000);
+    let (before, for_the_replay, next) = plans_with_idle_machines(&network, behind, until);
+    let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(until).replanning(false);
+    let for_good = balancer
+        .plan_after_loss(&without(&before, 3).0, &before, behind, until - behind, &Unlimited)
+        .unwrap();
+    let stepping_s = |plan: &Plan| plan.times(&network, until, 1.0).stepping_s;
+    assert!(next.is_some() && stepping_s(&for_good) < stepping_s(&for_the_replay));
+    assert!(stepping_s(&for_good) < 1.03 * stepping_s(&before));
+}
+
+#[test]
 fn a_long_run_is_no_slower_after_a_recovery_and_a_loss_costs_it_no_more_than_a_short_one() {
     let network = learning_network(2, 13, 4);
     for until in [1_000_000, 10_000_000] {

@@ -3,6 +3,7 @@
 mod any_machines;
 mod balancing;
 mod choices;
+mod coupling;
 mod delays;
 mod estimates;
 mod fixtures;

@@ -82,7 +82,12 @@ pub enum ToController {
     Stopped,
 }
 
-impl StreamMessage for FromController {}
+impl StreamMessage for FromController {
+    fn chunks(&mut self) -> Vec<&mut Bytes> {
+        if let Self::Command(command) = self { super::chunks_of(command) } else { Vec::new() }
+    }
+}
+
 impl StreamMessage for ToController {}
 
 /// Sends what comes from the `queue` and hands on what arrives, until either ends.

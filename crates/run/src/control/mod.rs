@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_epoch::{Assignment, Command, RankEvent};
+use ranvier_epoch::{Assignment, Command, Instruction, RankEvent, Steer};
 use ranvier_model::Network;
 use ranvier_model::Seeds;
 use serde::{Deserialize, Serialize};
@@ -136,13 +136,23 @@ impl StreamMessage for Setup {}
 
 impl StreamMessage for FromParent {
     fn chunks(&mut self) -> Vec<&mut Bytes> {
-        let Self::Command(Command::Load(state)) = self else { return Vec::new() };
-        state
-            .states
-            .iter_mut()
-            .flat_map(|states| &mut states.columns)
-            .map(|column| &mut column.values)
-            .collect()
+        if let Self::Command(command) = self { chunks_of(command) } else { Vec::new() }
+    }
+}
+
+/// What may be large in a `command`: saved state, and a script's changes. An input is left out, since it would keep its whole
+/// frame in memory until it is saved.
+fn chunks_of(command: &mut Command) -> Vec<&mut Bytes> {
+    match command {
+        Command::Load(state) => {
+            let columns = state.states.iter_mut().flat_map(|states| &mut states.columns);
+            columns.map(|column| &mut column.values).collect()
+        }
+        Command::Steer { steer: Steer::Model { model, .. }, .. } => vec![model],
+        Command::Steer { steer: Steer::Instruction(Instruction { changes, .. }), .. } => {
+            changes.iter_mut().collect()
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -37,8 +37,11 @@ pub struct DryRun {
     pub peers: usize,
     /// The time to build its neurons, synapses and routes.
     pub build_s: f64,
-    /// The peak resident memory of the process that built it.
+    /// The peak resident memory of the process that built it. The rank has taken no step, so this leaves out spikes and input on
+    /// their way, what is recorded, and the copy of its state for a save.
     pub peak_rss_mib: f64,
+    /// The most that the rank may take with all of those. It is an estimate, and never less than the peak.
+    pub running_mib: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub struct DryRunTask {
     pub seed: u64,
     pub rank: Rank,
     pub config: Config,
+    /// The estimate of its memory in a run.
+    pub expected_bytes: u64,
 }
 
 impl DryRunTask {
@@ -70,12 +75,13 @@ impl DryRunTask {
     }
 
     fn run(&self) -> Result<DryRun, BuildError> {
-        let Self { network, plan, seed, rank, config } = self;
+        let Self { network, plan, seed, rank, config, expected_bytes } = self;
         let began = Instant::now();
         let owned = plan.owned(network, *rank);
         let mut engine = CpuEngine::build(Arc::clone(network), *seed, &owned, config, 0)?;
         engine.store_ahead()?;
         let peers = plan.routes(network, *rank).peers().len();
+        let peak_rss_bytes = host::peak_rss_bytes();
         Ok(DryRun {
             rank: *rank,
             neurons: owned.iter().map(ExactSizeIterator::len).sum(),
@@ -83,7 +89,8 @@ impl DryRunTask {
             stored_synapses: engine.tally().stored_synapses,
             peers,
             build_s: began.elapsed().as_secs_f64(),
-            peak_rss_mib: mib(host::peak_rss_bytes()),
+            peak_rss_mib: mib(peak_rss_bytes),
+            running_mib: mib(peak_rss_bytes.max(*expected_bytes)),
         })
     }
 }

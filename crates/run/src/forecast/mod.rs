@@ -106,6 +106,8 @@ pub struct Forecast {
     pub groups: usize,
     /// An upper bound on the messages that all ranks send in a step.
     pub messages_per_step: f64,
+    /// About how much all ranks together receive in a step of the variables that synapses read from their sources.
+    pub value_bytes_per_step: f64,
     /// The computing time of the busiest rank, divided by the mean.
     pub busiest_over_mean: f64,
     /// A rough wall time for each simulated second, on cores like this machine's. Only the times and what follows
@@ -251,6 +253,7 @@ impl RunEstimate {
             choices: summary.choices,
             groups: summary.groups,
             messages_per_step: summary.messages_per_step,
+            value_bytes_per_step: (summary.values_per_step * size_of::<f64>() as f64).round(),
             busiest_over_mean: summary.imbalance,
             wall_s_per_bio_s: step_s * 1e3 / network.dt_ms,
         })
@@ -265,13 +268,14 @@ impl RunEstimate {
                 plan.ranks() - 1
             )));
         }
-        if resources.need(network, plan, *steps, rank).expected_bytes > host::memory_bytes() {
+        let expected_bytes = resources.need(network, plan, *steps, rank).expected_bytes;
+        if expected_bytes > host::memory_bytes() {
             return Err(Error::Refused(format!(
                 "rank {rank} alone does not fit in memory here; give more --ranks"
             )));
         }
         let config = resources.engine_config(network, plan, rank, *steps);
-        DryRunTask { network: Arc::clone(network), plan: plan.clone(), seed, rank, config }
+        DryRunTask { network: Arc::clone(network), plan: plan.clone(), seed, rank, config, expected_bytes }
             .run_in_child(command)
     }
 }

@@ -1,7 +1,6 @@
 //! Keeps a machine's cores busy while its delays are measured.
 //!
-//! An overbooked host lets an idle virtual core run as soon as it wakes, and takes the time away only from busy ones. So a
-//! machine whose ranks will stall answers pings promptly for as long as it is idle. See `journal/planning-by-the-tail.md`.
+//! Ranks keep their cores busy too, so the pings then meet the delays that the spikes will. See `journal/planning-by-the-tail.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -2,6 +2,7 @@
 
 pub mod address;
 mod allocator;
+pub mod awake;
 mod identity;
 pub mod knock;
 pub mod load;

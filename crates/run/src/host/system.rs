@@ -15,6 +15,12 @@ pub fn number_in(variable: &str) -> Option<u32> {
     env::var(variable).ok()?.parse().ok()
 }
 
+/// How long it is until Slurm ends this job. It says so from its release 23.02 on.
+pub fn time_left_of_job() -> Option<Duration> {
+    let end = std::time::UNIX_EPOCH + Duration::from_secs(number_in("SLURM_JOB_END_TIME")?.into());
+    end.duration_since(std::time::SystemTime::now()).ok()
+}
+
 /// The processor time that the calling thread has had.
 pub fn thread_cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -37,6 +37,8 @@ struct Sender {
     sent: Mutex<BTreeMap<SocketAddr, (Instant, Hint, HintKey)>>,
     /// How many hints have gone out, repeats included. Taken only while `sent` is locked, so they leave in order.
     count: AtomicU64,
+    /// See [`HintSocket::set_slowdown`].
+    slowdown: AtomicU32,
 }
 
 impl UdpHintSocket {
@@ -53,7 +55,12 @@ impl UdpHintSocket {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, RcvBuf, &RECEIVE_BUFFER_BYTES).ok();
         let receiver = UdpSocket::from_std(socket.try_clone()?)?;
-        let sender = Arc::new(Sender { socket, sent: Mutex::default(), count: AtomicU64::new(0) });
+        let sender = Arc::new(Sender {
+            socket,
+            sent: Mutex::default(),
+            count: AtomicU64::new(0),
+            slowdown: AtomicU32::new(1),
+        });
         let repeater = Arc::downgrade(&sender);
         thread::Builder::new()
             .name("hints".to_owned())
@@ -68,11 +75,12 @@ impl UdpHintSocket {
 
 /// Ends when the socket is dropped.
 fn repeat_while_busy(sender: &Weak<Sender>, timeouts: Timeouts) {
-    let interval = timeouts.hint_interval();
+    let mut slowdown = 1;
     loop {
-        thread::sleep(interval);
+        thread::sleep(slowdown * timeouts.hint_interval());
         let Some(sender) = sender.upgrade() else { return };
-        sender.repeat(Instant::now(), interval, timeouts.store);
+        slowdown = sender.slowdown.load(Ordering::Relaxed);
+        sender.repeat(Instant::now(), slowdown * timeouts.hint_interval(), slowdown * timeouts.store);
     }
 }
 
@@ -99,6 +107,10 @@ impl HintSocket for UdpHintSocket {
         let mut sent = self.sender.sent.lock().unwrap_or_else(PoisonError::into_inner);
         self.sender.send(to, hint, key);
         sent.insert(to, (Instant::now(), hint, *key));
+    }
+
+    fn set_slowdown(&self, factor: u32) {
+        self.sender.slowdown.store(factor, Ordering::Relaxed);
     }
 
     fn send_once(&self, to: SocketAddr, datagram: &[u8]) {
@@ -136,7 +148,12 @@ mod tests {
         let hint = Hint { from: 1, to: 2, number: 0, log_records: 0, heartbeat: 0, hears_you: true };
         let sent = [(&peer, began + 3 * HOUR), (&former_peer, began)]
             .map(|(to, at)| (to.local_addr().unwrap(), (at, hint, key)));
-        let sender = Sender { socket: bind(), sent: Mutex::new(sent.into()), count: AtomicU64::new(0) };
+        let sender = Sender {
+            socket: bind(),
+            sent: Mutex::new(sent.into()),
+            count: AtomicU64::new(0),
+            slowdown: AtomicU32::new(1),
+        };
         for hours_since_the_round in [1, 2, 7, 8] {
             sender.repeat(began + (3 + hours_since_the_round) * HOUR, HOUR, 8 * HOUR);
         }

@@ -164,6 +164,7 @@ impl Launch {
             timeouts: self.cluster.timeout.map_or(defaults.timeouts, Timeouts::all),
             plan: self.layout.plan,
             replan: self.replan,
+            killed_at: crate::host::time_left_of_job().map(|left| tokio::time::Instant::now() + left),
             max_rate_hz: network.rate_limit_hz,
             verdicts: if self.request.is_of_script { Verdicts::AtStretchEnds } else { Verdicts::AtAnyCommit },
             follows_runaway: self.request.follows_runaway,
@@ -194,5 +195,45 @@ impl Launch {
             )));
         }
         Ok(addresses)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{SystemTime, UNIX_EPOCH};
+    use std::{env, process};
+
+    use ranvier_model::Model;
+
+    use super::*;
+
+    /// A test cannot safely change its own environment, so this one calls itself in another process.
+    #[test]
+    fn a_launch_knows_when_slurm_will_end_its_job() {
+        const NAME: &str = "launch::tests::a_launch_knows_when_slurm_will_end_its_job";
+        const DAY: Duration = Duration::from_secs(86_400);
+        if env::var_os("IS_CALLED_BY_ITSELF").is_none() {
+            let end = (SystemTime::now() + 10 * DAY).duration_since(UNIX_EPOCH).unwrap().as_secs();
+            let variables = [("SLURM_JOB_END_TIME", &*end.to_string()), ("IS_CALLED_BY_ITSELF", "1")];
+            let mut itself = process::Command::new(env::current_exe().unwrap());
+            let said = itself.args(["--exact", NAME]).envs(variables).output().unwrap().stdout;
+            let said = String::from_utf8_lossy(&said);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        let model = Model::from_toml("populations = [{name = 'A', size = 1, model = 'iaf_psc_exp'}]");
+        let launch = Launch {
+            request: RunRequest::default(),
+            window_ms: None,
+            keep: KeepRequest::default(),
+            layout: LayoutRequest::default(),
+            replan: true,
+            shared_memory: true,
+            trace: None,
+            cluster: ClusterOptions::default(),
+            command: Vec::new(),
+            launched: Instant::now(),
+        };
+        let killed_at = launch.settings(&model.unwrap().check().unwrap()).unwrap().killed_at.unwrap();
+        assert!((9 * DAY..=10 * DAY).contains(&(killed_at - tokio::time::Instant::now())));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ranvier_epoch::Verdicts;
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
-use ranvier_store::{EditSummary, ExpectedRun, History, Input, RunId, Store};
+use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, RunId, Store};
 
 use super::stage::Stage;
 use super::{ControlError, Script};
@@ -15,9 +15,9 @@ use crate::{Error, LayoutRequest, Replay};
 /// The committed steps of a run, for a script that goes through them in order.
 pub struct Past {
     store: Store,
-    pub history: History,
-    /// The inputs of one window, after the index of its commit.
-    window: Option<(usize, Vec<Input>)>,
+    pub history: IndexedLog,
+    /// The inputs of one window, after its last step.
+    window: Option<(Step, Vec<Input>)>,
     /// The run's model at a step. Only made where the script's edits are not the very ones of the run.
     editor: Option<(Step, Editor)>,
     spikes: Option<SpikeCursor>,
@@ -43,7 +43,7 @@ pub async fn end_of_old_run(store: &Store, run: RunId, step: Step) -> Result<Opt
     if store.header().await?.is_none_or(|header| other_numerics(&header).is_none()) {
         return Ok(None);
     }
-    let history = store.existing_history().await?;
+    let history = store.indexed_log().await?;
     let Some(last) = history.last_commit().filter(|last| last.end() == step) else { return Ok(None) };
     let state = Some((&store, last.state.clone()));
     Ok(Some(Replay::within(&LayoutRequest::default(), &store, &history, step, state).await?))
@@ -69,7 +69,7 @@ impl Past {
             return Ok(None);
         }
         let store = store.of_run(log.run()).expecting(run.or(Some(log.run().into())));
-        let history = store.existing_history().await?;
+        let history = store.indexed_log().await?;
         Ok(Some(Self {
             store,
             history,
@@ -100,7 +100,7 @@ impl Past {
             return Ok((saved, true));
         }
         let start = self.store.nearest_state(&self.history, step).await?;
-        if step > self.checked_through.max(start) && self.history.commit_ending(step).is_none() {
+        if step > self.checked_through.max(start) && !self.history.ends_window(step) {
             // Only the end of a window shows whether a replay is right. Going twice as far each time keeps the cost linear.
             let mut ahead = self.replay_to(start, step).await?;
             ahead.skip_to(step.saturating_add(step - start).min(self.history.committed())).await?;
@@ -186,16 +186,11 @@ impl Past {
     /// on the way to `until`.
     pub async fn check_rate_limit(&mut self, stage: &Stage, until: Step, end: Step) -> Result<(), Error> {
         let (reached, _) = self.agrees_through(stage, until).await?;
-        let shared = self.history.commits().partition_point(|commit| commit.end() <= reached);
-        let Some(last) = self.history.commits()[..shared].last().filter(|it| it.end() > stage.step) else {
+        let Some(last) = self.history.last_window_through(reached).filter(|it| it.end > stage.step) else {
             return Ok(());
         };
-        let (mut then, mut records) =
-            (History::new(self.history.header().clone()), shared as u64 + last.epoch);
-        while then.committed() < last.end() {
-            records += 1;
-            self.store.read_through(&mut then, records).await?;
-        }
+        let mut then = LogSummary::new(self.history.header().clone());
+        self.store.read_through(&mut then, last.record + 1).await?;
         Ok(ranvier_epoch::check_rate_limit(&self.store, &then, stage.network(), end, Verdicts::AtStretchEnds)
             .await?)
     }
@@ -261,13 +256,15 @@ impl Past {
 
     /// The inputs from `step` to the end of the window that comes after it, and that end.
     async fn inputs_from(&mut self, step: Step) -> Result<(&[Input], Step), Error> {
-        let commits = self.history.commits();
-        let place = commits.partition_point(|commit| commit.end() <= step);
-        let Some(commit) = commits.get(place) else { return Ok((&[], Step::MAX)) };
-        if self.window.as_ref().is_none_or(|(held, _)| *held != place) {
-            self.window = Some((place, self.store.inputs_of(commit).await?));
+        let Some(window) = self.history.window_after(step) else { return Ok((&[], Step::MAX)) };
+        if !window.has_inputs {
+            return Ok((&[], window.end));
+        }
+        if self.window.as_ref().is_none_or(|(held, _)| *held != window.end) {
+            let commit = self.store.commit_of(&self.history, window).await?;
+            self.window = Some((window.end, self.store.inputs_of(&commit).await?));
         }
         let (_, inputs) = self.window.as_ref().expect("it has just been read");
-        Ok((&inputs[inputs.partition_point(|input| input.step < step)..], commit.end()))
+        Ok((&inputs[inputs.partition_point(|input| input.step < step)..], window.end))
     }
 }

@@ -59,6 +59,16 @@ impl Stage {
 
     /// Makes all of the `edits`, or none.
     pub fn edit(&mut self, edits: &[Edit]) -> Result<(), Error> {
+        let first = if let [edit] = edits { self.editor.ranges_first(edit, self.step) } else { None };
+        let Some(ranges) = first else { return self.edit_at_once(edits) };
+        let mut edited = self.clone();
+        edited.edit_at_once(&[ranges])?;
+        edited.edit_at_once(edits)?;
+        *self = edited;
+        Ok(())
+    }
+
+    fn edit_at_once(&mut self, edits: &[Edit]) -> Result<(), Error> {
         let (step, mut touched) = (self.step, HashSet::new());
         // A copy takes time in proportion to the model. Edits that leave each other alone can be checked beforehand.
         let is_sure = |edit| {

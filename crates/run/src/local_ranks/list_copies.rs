@@ -40,7 +40,7 @@ impl ListCopies {
 
     /// Gives `network` with copies in the place of the files that are gone, have changed or do not answer. It waits for a
     /// store that is away, and holds up no thread of the machine while it reads every row.
-    pub async fn stand_in(&self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
+    pub async fn replace_lost_files(&self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
         let checked = network.clone();
         let check =
             self.runtime.spawn_blocking(move || checked.lists().all(|list| list.id.was_seen_in(&list.path)));

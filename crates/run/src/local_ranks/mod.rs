@@ -103,7 +103,7 @@ impl RankProcesses {
         };
         let Setup { network, resources, ip, .. } = running.setup.clone();
         Ok(LaunchedRanks {
-            survey: Arc::new(MachineSurvey { network, resources, ip: (!running.are_external).then_some(ip) }),
+            survey: Arc::new(MachineSurvey::new(network, resources, (!running.are_external).then_some(ip))),
             orders: &running.orders,
             events,
             pieces,

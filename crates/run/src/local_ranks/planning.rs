@@ -1,7 +1,7 @@
 //! What this machine lends to the making of plans: a thread, and its knowledge of ranks and of the network.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -13,24 +13,34 @@ use ranvier_model::Network;
 use ranvier_plan::{Memory, Plan};
 
 use super::latency;
-use crate::resources::{RankMemory, Resources};
+use crate::resources::{ModelSizes, RankMemory, Resources};
 
 pub struct MachineSurvey {
-    pub network: Arc<Network>,
-    pub resources: Resources,
+    network: Arc<Network>,
+    resources: Resources,
+    /// Worked out for the first plan, since most machines never make one.
+    sizes: OnceLock<ModelSizes>,
     /// Where the ranks listen, unless MPI carries their spikes.
     pub ip: Option<IpAddr>,
 }
 
 impl MachineSurvey {
+    pub fn new(network: Arc<Network>, resources: Resources, ip: Option<IpAddr>) -> Self {
+        Self { network, resources, sizes: OnceLock::new(), ip }
+    }
+
     fn memory(&self) -> RankMemory<'_> {
-        RankMemory { resources: &self.resources, network: &self.network }
+        self.resources.memory(&self.network, self.sizes.get_or_init(|| ModelSizes::of(&self.network)))
     }
 }
 
 impl Memory for MachineSurvey {
     fn holds(&self, plan: &Plan, machine: usize) -> bool {
         self.memory().holds(plan, machine)
+    }
+
+    fn overfull(&self, plan: &Plan) -> Vec<usize> {
+        self.memory().overfull(plan)
     }
 
     fn check(&self, plan: &Plan) -> Result<(), String> {

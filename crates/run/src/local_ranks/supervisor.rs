@@ -239,7 +239,7 @@ impl Supervisor {
             }
         };
         tokio::select! {
-            network = lists.stand_in(&setup.network) => match network {
+            network = lists.replace_lost_files(&setup.network) => match network {
                 Ok(network) => setup.network = network,
                 Err(error) => return self.give_up(RankEvent::Fatal { reason: error.to_string() }),
             },

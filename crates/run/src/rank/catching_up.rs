@@ -61,7 +61,7 @@ impl Computation {
         self.with_waiting().fold(Tally::default(), |sum, it| sum + it.engine.tally() + it.joined_tally)
     }
 
-    /// Publishes the spikes in flight at the epoch's start.
+    /// Subscribes to the values that its synapses read, and publishes the spikes in flight at the epoch's start.
     pub fn begin_exchange(
         &mut self,
         context: &RankContext,
@@ -69,6 +69,7 @@ impl Computation {
         exchange: &mut Exchange,
         known: KnownSpikes,
     ) {
+        exchange.subscribe(&self.engine.value_sources());
         let in_flight =
             Fired { spikes: self.recorder.in_flight().to_vec(), payloads: self.engine.payloads_in_flight() };
         let waiting = self.waiting.iter().flat_map(|next| next.with_waiting());

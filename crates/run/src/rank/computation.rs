@@ -128,7 +128,7 @@ impl Computation {
             return;
         };
         // Until then it may have waited for its peers to be built.
-        if engine.step() - self.start <= context.setup.network.memory_steps() {
+        if engine.step() - self.start <= recorder.memory_steps {
             return;
         }
         let Some(effort) = stopwatch.poll_effort(|| engine.tally() + *joined_tally) else { return };

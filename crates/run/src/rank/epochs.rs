@@ -16,7 +16,7 @@ use super::context::{Interruption, RankContext};
 use super::fabric::{Fabric, Links};
 use super::lock::lock;
 use super::progress::{Inline, LinkDriver, ProgressThread};
-use super::stand_in::SharedLinks;
+use super::shared_links::SharedLinks;
 use super::stepper::Stepper;
 use crate::control::{Message, Setup, decode};
 use crate::resources::lead_bytes;
@@ -78,8 +78,10 @@ impl Beginning<'_> {
         // A script that has kept its ranks for so many steps is taken to keep them for as many again.
         let later_steps = if context.setup.launch > 0 { steps_so_far } else { 0 };
         let steps_left = (assignment.until - assignment.start).saturating_add(later_steps);
+        let shares_one_host = assignment.addresses.iter().all(|it| it.ip().is_loopback());
         let config = Config {
             far_sources: routes.far_sources(),
+            cores_stay_awake: context.setup.resources.keeps_cores_awake(&assignment.plan) && !shares_one_host,
             ..context.setup.resources.engine_config(network, &assignment.plan, rank, steps_left)
         };
         let (source, began) = match self.source(computation, edited, config.clone(), fabric) {

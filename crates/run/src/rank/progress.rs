@@ -153,7 +153,9 @@ fn serve(
     rank_thread: &Thread,
     watch: &WatchHandle,
 ) {
-    let bounds = |exchange: &Exchange| (exchange.horizon(), exchange.pace().others(), exchange.lacking());
+    let bounds = |exchange: &Exchange| {
+        (exchange.horizon(), exchange.pace().others(), exchange.lacking(), exchange.missing_subscriptions())
+    };
     let mut latest = bounds(&lock(links.exchange));
     while !shared.is_stopped.load(Acquire) {
         watch.check_in();

@@ -22,7 +22,7 @@ pub struct Recorder {
     sample_bytes_a_step: f64,
     /// What it fired before the last piece, and may still be on its way.
     in_flight: Vec<Spike>,
-    memory_steps: Step,
+    pub memory_steps: Step,
     /// While a window is being ended: the first neuron whose state has not been given yet.
     unsaved: Option<NeuronId>,
     pub(super) counter: SpikeCounter,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ranvier_epoch::{InstructionQueue, RankEvent};
 use ranvier_exchange::Exchange;
-use ranvier_model::{Payload, Spike, Step};
+use ranvier_model::{Payload, Spike, Step, VALUE_STEPS_AHEAD};
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
@@ -16,6 +16,7 @@ use super::progress::LinkDriver;
 use super::steered::is_recorded;
 use super::watchdog::LONGEST_WAIT;
 use crate::control::{Message, Phase};
+use crate::host::awake::AwakeCores;
 use crate::resources::piece_bytes;
 
 /// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
@@ -36,7 +37,7 @@ pub struct Stepper<'a> {
     computation: &'a mut Computation,
     exchange: &'a Mutex<Exchange>,
     progress: &'a mut dyn LinkDriver,
-    /// The last step that may be taken on the spikes that the engine has been given.
+    /// The last step that may be taken on the spikes and values that the engine has been given.
     horizon: Step,
     /// The last step that is not too far ahead of the slowest rank.
     limit: Step,
@@ -46,6 +47,9 @@ pub struct Stepper<'a> {
     stride: Step,
     stride_time: Duration,
     piece_bytes: usize,
+    /// Whether it sends or receives the values of coupled neurons.
+    carries_values: bool,
+    awake_cores: Option<AwakeCores>,
     received: Vec<Spike>,
     /// Working space for the payloads of the spikes that it sends or receives.
     payloads: Vec<Payload>,
@@ -61,6 +65,7 @@ impl<'a> Stepper<'a> {
         forwards_inline: bool,
     ) -> Self {
         let start = computation.engine.step();
+        let awake_cores = computation.config.cores_stay_awake.then(AwakeCores::start);
         Self {
             context,
             computation,
@@ -72,6 +77,8 @@ impl<'a> Stepper<'a> {
             stride: 2,
             stride_time: if forwards_inline { FORWARDING_STRIDE } else { LONGEST_STRIDE },
             piece_bytes: piece_bytes(&context.setup.resources.machine),
+            carries_values: lock(exchange).carries_values(),
+            awake_cores,
             received: Vec::new(),
             payloads: Vec::new(),
         }
@@ -104,6 +111,9 @@ impl<'a> Stepper<'a> {
             received?;
             self.catch_up()?;
             let lacking = self.follow_instructions()?;
+            if self.exchange_values() {
+                self.progress.transmit()?;
+            }
             self.computation.flush_for_handover(self.context, || lock(self.exchange).messages_sent());
             // The leader must not take the rank to be ready for a handover.
             if !self.computation.has_caught_up() {
@@ -195,6 +205,7 @@ impl<'a> Stepper<'a> {
             let allowed = last.min(self.horizon).min(until.saturating_add(ahead));
             self.computation.engine.allow(allowed);
             bytes += self.take_batch(until)?;
+            self.exchange_values();
             let mut load = (self.computation.stepped_at - began).div_duration_f64(self.stride_time);
             if self.stride_time == LONGEST_STRIDE {
                 load = (f64::from(until - first) / SHORT_STRIDE_STEPS).clamp(load / 8.0, load);
@@ -226,6 +237,7 @@ impl<'a> Stepper<'a> {
     /// Takes the steps through `until`, and publishes their spikes. Gives the size of those.
     fn take_batch(&mut self, until: Step) -> Result<usize, Interruption> {
         let step = self.step();
+        self.awake_cores.iter().for_each(AwakeCores::renew);
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
         let Computation {
             engine,
@@ -267,6 +279,24 @@ impl<'a> Stepper<'a> {
         self.context.rank_progress.reach(until);
         self.computation.steps_so_far = self.computation.steps_so_far.saturating_add(until - step);
         Ok(bytes)
+    }
+
+    /// Publishes the engine's values as far as they are final, and gives it those of others for which its steps have made room.
+    /// Says whether there is anything to transmit.
+    fn exchange_values(&mut self) -> bool {
+        if !self.carries_values {
+            return false;
+        }
+        let Computation { engine, windows, .. } = &*self.computation;
+        // An edit changes the values of the step at which it is made.
+        let step = engine.step();
+        let last_final = if windows.may_be_edited_at(step) { step.checked_sub(1) } else { Some(step) };
+        let read = |variable, step, neurons: &[_], values: &mut _| {
+            engine.read_values(variable, step, neurons, values);
+        };
+        let is_new = last_final.is_some_and(|through| lock(self.exchange).publish_values(through, read));
+        self.feed_engine();
+        is_new
     }
 
     /// Hands over more of the window's end. Returns `false` if the outbox had no room.
@@ -328,12 +358,17 @@ impl<'a> Stepper<'a> {
         Ok(())
     }
 
-    /// Gives the engine the spikes that have come. The horizon is read under the same lock, so it never runs ahead
+    /// Gives the engine the spikes and values that have come. The horizon is read under the same lock, so it never runs ahead
     /// of them, whatever a progress thread receives meanwhile.
     fn feed_engine(&mut self) {
         let mut exchange = lock(self.exchange);
         (self.horizon, self.limit) = (exchange.horizon(), exchange.pace().limit());
         feed(self.computation, &mut exchange, &mut self.received, &mut self.payloads);
+        if self.carries_values {
+            let (step, engine) = (self.step(), &mut self.computation.engine);
+            exchange.take_values(step, |values| engine.receive_values(values));
+            self.horizon = self.horizon.min(step.saturating_add(VALUE_STEPS_AHEAD));
+        }
     }
 }
 

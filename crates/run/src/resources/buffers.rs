@@ -14,7 +14,7 @@ use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
 use ranvier_store::PART_BYTES;
 
-use super::kept_spike_bytes;
+use super::{ModelSizes, kept_spike_bytes};
 
 /// A machine's parts may take this share of its memory...
 const PARTS_SHARE: f64 = 0.1;
@@ -84,29 +84,31 @@ pub fn kept_state_bytes(machine: &Machine) -> u64 {
 }
 
 /// About what a neuron of each population saves, with the synapses onto it.
-pub struct StateSizes(Vec<f64>, TracedSources);
+pub struct StateSizes<'a> {
+    model: &'a ModelSizes,
+    rates_hz: &'a [f64],
+    awaited_ms: &'a [f64],
+    /// For each population, or empty.
+    archive_bytes_each: Vec<f64>,
+}
 
-impl StateSizes {
+impl<'a> StateSizes<'a> {
     /// At these `rates_hz`, and with the spikes of `awaited_ms`. Both have an entry for each population.
-    pub fn of(network: &Network, rates_hz: &[f64], awaited_ms: &[f64]) -> Self {
-        let flight_s = network.time_ms(network.memory_steps()) / 1e3;
-        let own = network.populations.iter().zip(rates_hz);
-        let own = own.map(|(population, hz)| ranvier_engine::state_bytes(population, hz * flight_s));
-        let awaited =
-            rates_hz.iter().zip(awaited_ms).map(|(hz, ms)| hz * ms / 1e3 * ARCHIVED_SPIKE_BYTES as f64);
-        Self(own.collect(), TracedSources::new(network))
-            .plus(ranvier_engine::saved_bytes_each(network))
-            .plus(awaited)
+    pub fn new(model: &'a ModelSizes, rates_hz: &'a [f64], awaited_ms: &'a [f64]) -> Self {
+        Self { model, rates_hz, awaited_ms, archive_bytes_each: Vec::new() }
     }
 
     /// With room for the spikes that any plastic synapses may hold back.
     pub fn with_usual_archives(self, network: &Network) -> Self {
-        self.plus(ranvier_engine::usual_archive_bytes_each(network))
+        Self { archive_bytes_each: ranvier_engine::usual_archive_bytes_each(network), ..self }
     }
 
-    fn plus(mut self, bytes: impl IntoIterator<Item = f64>) -> Self {
-        self.0.iter_mut().zip(bytes).for_each(|(sum, bytes)| *sum += bytes);
-        self
+    fn bytes_each(&self, network: &Network, population: usize) -> f64 {
+        let (hz, flight_s) = (self.rates_hz[population], network.time_ms(self.model.memory_steps) / 1e3);
+        ranvier_engine::state_bytes(&network.populations[population], hz * flight_s)
+            + self.model.saved_bytes_each[population]
+            + hz * self.awaited_ms[population] / 1e3 * ARCHIVED_SPIKE_BYTES as f64
+            + self.archive_bytes_each.get(population).unwrap_or(&0.0)
     }
 
     /// In memory.
@@ -122,8 +124,8 @@ impl StateSizes {
     fn with_traces_of(&self, trace_bytes: f64, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
         let pieces = neurons.iter().flat_map(|range| network.pieces(range.clone()));
         pieces.fold(0.0, |sum, (population, neurons)| {
-            sum + neurons.len() as f64 * self.0[population]
-                + trace_bytes * self.1.count(population, neurons.len())
+            sum + neurons.len() as f64 * self.bytes_each(network, population)
+                + trace_bytes * self.model.traced_sources.count(population, neurons.len())
         })
     }
 }
@@ -144,17 +146,15 @@ pub struct OutputMemory {
 }
 
 impl OutputMemory {
-    /// `rates_hz` has an entry for each population. No window has more than `window_steps`, and no rank gets more than
-    /// `uncommitted_steps` past the last commit.
+    /// No window has more than `window_steps`, and no rank gets more than `uncommitted_steps` past the last commit.
     pub fn of(
         network: &Network,
         machine: &Machine,
-        rates_hz: &[f64],
         sizes: &StateSizes,
         owned: &[Range<NeuronId>],
         [window_steps, uncommitted_steps]: [Step; 2],
     ) -> Self {
-        let state_bytes = sizes.bytes(network, owned);
+        let (state_bytes, StateSizes { model, rates_hz, .. }) = (sizes.bytes(network, owned), sizes);
         let (mut spike_bytes_a_step, mut payload_bytes_a_step) = (0.0, 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
             let spikes = neurons.len() as f64 * rates_hz[population] * network.dt_ms / 1e3;
@@ -167,11 +167,12 @@ impl OutputMemory {
             .min(piece_bytes(machine) as f64)
             .max(2.0 * payload_bytes_a_step);
         // The spikes that are still on their way along a synapse are held, and copied at a window's end.
-        let in_flight_bytes = spike_bytes_a_step * f64::from(network.memory_steps());
-        let bytes_a_step = spike_bytes_a_step + sample_bytes_a_step(network, owned);
+        let in_flight_bytes = spike_bytes_a_step * f64::from(model.memory_steps);
+        let bytes_a_step =
+            spike_bytes_a_step + sample_bytes(network, &model.recorded_projections, owned, f64::from);
         let window_bytes = state_bytes + bytes_a_step * f64::from(window_steps);
         let piece_bytes = window_bytes.min(piece_bytes(machine) as f64).max(spike_bytes_a_step);
-        let sampled_at_once = sample_bytes(network, owned, |_| 1.0);
+        let sampled_at_once = sample_bytes(network, &model.recorded_projections, owned, |_| 1.0);
         let part_bytes = window_bytes.min(part_bytes(machine) as f64 / f64::from(machine.ranks));
         let uncommitted_steps = f64::from(uncommitted_steps);
         let kept_bytes =
@@ -209,11 +210,23 @@ impl OutputMemory {
 
 /// The samples that the `owned` neurons give in a step, on average.
 pub fn sample_bytes_a_step(network: &Network, owned: &[Range<NeuronId>]) -> f64 {
-    sample_bytes(network, owned, f64::from)
+    sample_bytes(network, &recorded_projections(network), owned, f64::from)
+}
+
+/// The indices of the projections whose synapses are recorded.
+pub fn recorded_projections(network: &Network) -> Vec<usize> {
+    let mut indices = Vec::from_iter(network.weight_records().map(|(index, ..)| index));
+    indices.dedup();
+    indices
 }
 
 /// The samples of each record of the `owned` neurons at one time, over the `steps` that its interval counts for.
-fn sample_bytes(network: &Network, owned: &[Range<NeuronId>], steps: fn(Step) -> f64) -> f64 {
+fn sample_bytes(
+    network: &Network,
+    recorded_projections: &[usize],
+    owned: &[Range<NeuronId>],
+    steps: fn(Step) -> f64,
+) -> f64 {
     let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
     let samples = pieces.flat_map(|(population, neurons)| {
         network.populations[population].traces.iter().map(move |trace| {
@@ -221,8 +234,15 @@ fn sample_bytes(network: &Network, owned: &[Range<NeuronId>], steps: fn(Step) ->
             (traced_before(neurons.end) - traced_before(neurons.start)) as f64 / steps(trace.interval_steps)
         })
     });
-    let of_weights = network.weight_records().flat_map(|(index, record, _)| {
-        let projection = &network.projections[index];
+    let weight_records =
+        recorded_projections.iter().map(|&index| &network.projections[index]).flat_map(|projection| {
+            projection
+                .stdp()
+                .into_iter()
+                .flat_map(|stdp| &stdp.records)
+                .map(move |record| (projection, record))
+        });
+    let of_weights = weight_records.flat_map(|(projection, record)| {
         owned
             .iter()
             .map(move |range| record.samples(network, projection, range) / steps(record.interval_steps))

@@ -1,12 +1,14 @@
 //! The memory that a handover takes beyond that of the plans before and after it.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use ranvier_epoch::HandoverMemory;
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Plan, Transfer};
 
-use super::Resources;
+use super::buffers::StateSizes;
+use super::{ModelSizes, Resources};
 
 /// State that moves is held as it was saved, as a message, and in the link's buffer.
 const COPIES_ON_THE_WAY: f64 = 3.0;
@@ -23,19 +25,20 @@ pub struct HandoverEstimate {
 impl HandoverEstimate {
     /// What each machine of the `new` plan holds beside its ranks' own memory. `places` has the place of every old one.
     fn further_bytes(&self, [old, new]: [&Plan; 2], places: &[Option<usize>]) -> Vec<f64> {
-        let (network, sizes) = (&*self.network, self.resources.state_sizes(&self.network, new));
-        let sizes = sizes.with_usual_archives(network);
+        let (network, model) = (&*self.network, ModelSizes::of(&self.network));
+        let sizes =
+            StateSizes::new(&model, new.rates_hz(), &self.resources.awaited_ms).with_usual_archives(network);
+        let (hosts, owned) = (new.hosts(), old.owned_by_each(network));
         let mut bytes = vec![0.0; new.machines().len()];
         for Transfer { from, to, neurons } in new.transfers(network, old, places) {
             for rank in from.into_iter().chain([to]) {
-                bytes[new.machine_of(rank)] += COPIES_ON_THE_WAY * sizes.bytes(network, &neurons);
+                bytes[hosts[rank as usize]] += COPIES_ON_THE_WAY * sizes.bytes(network, &neurons);
             }
         }
         // The neurons that stay may be cut into other blocks, and their state is held while those are built.
         for (old_place, place) in places.iter().enumerate() {
             if let Some(place) = place.filter(|&place| bytes[place] > 0.0) {
-                let states =
-                    old.ranks_of(old_place).map(|rank| sizes.bytes(network, &old.owned(network, rank)));
+                let states = old.ranks_of(old_place).map(|rank| sizes.bytes(network, &owned[rank as usize]));
                 bytes[place] += states.sum::<f64>();
             }
         }
@@ -45,8 +48,8 @@ impl HandoverEstimate {
     /// What each machine of a `plan` holds once its ranks have stored all that they ever will.
     fn held_bytes(&self, plan: &Plan) -> Vec<f64> {
         let mut bytes = vec![0.0; plan.machines().len()];
-        for (rank, need) in (0..).zip(self.resources.needs(&self.network, plan, Step::MAX)) {
-            bytes[plan.machine_of(rank)] += need.expected_bytes as f64 + need.machine_bytes as f64;
+        for (host, need) in zip(plan.hosts(), self.resources.needs(&self.network, plan, Step::MAX)) {
+            bytes[host] += need.expected_bytes as f64 + need.machine_bytes as f64;
         }
         bytes
     }

@@ -1,6 +1,7 @@
-//! The memory for the spikes of ranks that are ahead, which wait in the slower ones.
+//! The memory for the spikes and values of ranks that are ahead, which wait in the slower ones.
 
 use ranvier_exchange::{LONGEST_LEAD, SHORTEST_LEAD};
+use ranvier_model::Network;
 use ranvier_plan::Machine;
 
 /// Those of all other ranks together may take this share of a rank's memory.
@@ -18,6 +19,18 @@ pub fn lead_bytes(machine: &Machine, ranks: usize) -> usize {
 pub fn waiting_bytes(machine: &Machine, bytes: f64) -> u64 {
     let bytes_in = |steps| COPIES * bytes * f64::from(steps);
     share_bytes(machine).min(bytes_in(LONGEST_LEAD)).max(bytes_in(SHORTEST_LEAD)) as u64
+}
+
+/// What the channels for values take in a rank of this machine that receives so many `values` for a step, and sends as many.
+pub fn value_bytes(network: &Network, machine: &Machine, values: f64) -> u64 {
+    if values == 0.0 {
+        return 0;
+    }
+    let bytes = values * size_of::<f64>() as f64;
+    // An epoch begins with all values in flight, as frames at the sender and in the queue of the receiver.
+    let memory_steps = network.source_variables().iter().map(|it| it.memory_steps).max().unwrap_or(0);
+    // Unlike a spike, a value waits in one buffer only.
+    waiting_bytes(machine, bytes / COPIES) + (2.0 * bytes * f64::from(memory_steps + 1)) as u64
 }
 
 fn share_bytes(machine: &Machine) -> f64 {

@@ -1,12 +1,14 @@
 //! How long a launch's windows are to last, from the size of the model's state and the cost of saving it.
 
-use std::slice;
+use std::iter::{once, zip};
+use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_epoch::WindowLength;
-use ranvier_model::Network;
+use ranvier_model::{Network, NeuronId};
 use ranvier_plan::Machine;
 
+use super::ModelSizes;
 use super::buffers::StateSizes;
 
 /// Saving a byte takes so much processor time in all, for its copies, its checksum and the kernel's work...
@@ -64,16 +66,17 @@ pub fn s3_bytes_per_s(machines: u32) -> f64 {
 
 /// The size of one silent neuron's state with the synapses onto it, for each population.
 pub fn state_bytes_each(network: &Network) -> Vec<f64> {
-    let sizes = silent_sizes(network);
-    let each = network.populations.iter().map(|it| &it.neurons);
-    each.map(|neurons| sizes.bytes(network, slice::from_ref(neurons)) / neurons.len().max(1) as f64).collect()
+    let bytes = silent_bytes(network, network.populations.iter().map(|it| it.neurons.clone()));
+    zip(bytes, &network.populations).map(|(bytes, it)| bytes / it.neurons.len().max(1) as f64).collect()
 }
 
 fn state_bytes(network: &Network) -> f64 {
-    silent_sizes(network).bytes(network, slice::from_ref(&(0..network.neuron_count())))
+    silent_bytes(network, once(0..network.neuron_count()))[0]
 }
 
-fn silent_sizes(network: &Network) -> StateSizes {
-    let silent = vec![0.0; network.populations.len()];
-    StateSizes::of(network, &silent, &silent)
+/// The size of the state of each of some `ranges` of neurons, if none of them fires.
+fn silent_bytes(network: &Network, ranges: impl Iterator<Item = Range<NeuronId>>) -> Vec<f64> {
+    let (model, silent) = (ModelSizes::of(network), vec![0.0; network.populations.len()]);
+    let sizes = StateSizes::new(&model, &silent, &silent);
+    ranges.map(|neurons| sizes.bytes(network, &[neurons])).collect()
 }

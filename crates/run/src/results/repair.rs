@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, LOG_CHECKPOINT_INTERVAL, PartContent, StateRepair, Store, Verification};
+use ranvier_store::{
+    Damage, LOG_CHECKPOINT_INTERVAL, LogSummary, ModelHistory, PartContent, StateRepair, Store, Verification,
+    WindowReader,
+};
 
 use super::at_work;
 use super::replay::Replay;
@@ -22,10 +25,14 @@ pub async fn repair(
     verification: &Verification,
     on_window: impl FnMut(Step),
 ) -> Result<(), Error> {
-    let Verification { history, damage, .. } = verification;
-    let header = history.header();
-    store.replace_log_checkpoints(history).await?;
+    let Verification { log, damage, .. } = verification;
+    let header = log.header();
+    store.replace_log_checkpoints(log).await?;
     store.repair_secret(header.id).await?;
+    if damage.is_empty() {
+        return Ok(());
+    }
+    let history = &store.model_history(log).await?;
     let has = |content| damage.iter().any(|damage| damage.content == content);
     if has(PartContent::List) {
         for change in iter::once(None).chain(history.changes().iter().map(Some)) {
@@ -44,7 +51,7 @@ pub async fn repair(
     }
     let windows = damage.iter().filter(|damage| damage.content != PartContent::FirstState);
     let mut ends = BTreeSet::from_iter(windows.map(|damage| damage.end));
-    let rewriting = Rewriting { store, verification, was_trimmed: false };
+    let rewriting = Rewriting { store, history, damage: &verification.damage, was_trimmed: false };
     if !has(PartContent::FirstState) {
         return rewriting.rewrite(&ends, on_window).await;
     }
@@ -60,7 +67,8 @@ pub async fn repair(
 /// Gives windows of a run new parts.
 pub(super) struct Rewriting<'a> {
     pub store: &'a Store,
-    pub verification: &'a Verification,
+    pub history: &'a ModelHistory,
+    pub damage: &'a [Damage],
     /// Whether an earlier release has deleted the run's results on purpose, so that no state is stored for good.
     pub was_trimmed: bool,
 }
@@ -68,7 +76,7 @@ pub(super) struct Rewriting<'a> {
 impl Rewriting<'_> {
     /// Computes the windows with these `ends` again. It is an error if a damaged state among them has to stay so.
     pub async fn rewrite(&self, ends: &BTreeSet<Step>, on_window: impl FnMut(Step)) -> Result<(), Error> {
-        let history = &self.verification.history;
+        let history = self.history;
         let stays_damaged = |end| self.has_damaged_state(end) && self.of_state(end) == StateRepair::Untouched;
         let wanted = ends.iter().copied().filter(|&end| !stays_damaged(end) || self.has_damaged_spikes(end));
         at_work(self.store, history.run(), self.compute_windows(&wanted.collect(), on_window)).await?;
@@ -84,15 +92,15 @@ impl Rewriting<'_> {
 
     fn has_damaged_state(&self, end: Step) -> bool {
         let is_state = |content| matches!(content, PartContent::LastState | PartContent::KeptState);
-        self.verification.damage.iter().any(|it| it.end == end && is_state(it.content))
+        self.damage.iter().any(|it| it.end == end && is_state(it.content))
     }
 
     fn has_damaged_spikes(&self, end: Step) -> bool {
-        self.verification.damage.iter().any(|it| it.end == end && it.content == PartContent::Spikes)
+        self.damage.iter().any(|it| it.end == end && it.content == PartContent::Spikes)
     }
 
     fn of_state(&self, end: Step) -> StateRepair {
-        let is_ours = self.verification.history.numerics_of_state(end) == NUMERICS_VERSION;
+        let is_ours = self.history.numerics_of_state(end) == NUMERICS_VERSION;
         match (is_ours, self.was_trimmed, self.has_damaged_state(end)) {
             (true, ..) | (false, true, true) => StateRepair::Computed(NUMERICS_VERSION),
             (false, true, false) => StateRepair::Copied,
@@ -102,7 +110,7 @@ impl Rewriting<'_> {
 
     /// The step from which the window after `step` is computed: that of a sound kept state, or else the run's start.
     async fn start_before(&self, step: Step) -> Result<Step, Error> {
-        let history = &self.verification.history;
+        let history = self.history;
         let mut start = self.store.nearest_state(history, step).await?;
         while start > history.header().start() && self.has_damaged_state(start) {
             start = self.store.nearest_state(history, start - 1).await?;
@@ -115,25 +123,29 @@ impl Rewriting<'_> {
         ends: &BTreeSet<Step>,
         mut on_window: impl FnMut(Step),
     ) -> Result<(), Error> {
-        let (store, history) = (self.store, &self.verification.history);
-        let (mut latest, mut earlier) = (history.clone(), None::<Replay>);
-        for (place, window) in history.commits().iter().enumerate().filter(|(_, it)| ends.contains(&it.end()))
+        let (store, history) = (self.store, self.history);
+        let (mut latest, mut earlier) = (LogSummary::clone(history), None::<Replay>);
+        let mut windows = WindowReader::new(history, ends.first().map_or(0, |end| end.saturating_sub(1)));
+        let mut passed = 0;
+        while ends.last().is_some_and(|&last| passed < last)
+            && let Some(window) = windows.next(store, history).await?
         {
+            passed = window.end();
+            if !ends.contains(&passed) {
+                continue;
+            }
             let start = self.start_before(window.start).await?;
             let mut replay = match earlier.take().filter(|replay| replay.step() >= start) {
                 Some(replay) => replay,
                 None => Replay::open(store, history, start).await?,
             };
-            let first = history.commits().partition_point(|commit| commit.end() <= replay.step());
-            for end in history.commits()[first..place].iter().map(Commit::end) {
-                replay.skip_to(end).await?;
-                on_window(end);
+            while replay.step() < window.start {
+                on_window(replay.skip_window().await?);
             }
             let mut failure = None;
             let pieces = replay.window_through(window.end()).await?;
             let pieces = pieces.map_while(|piece| piece.map_err(|error| failure = Some(error)).ok());
-            let repaired =
-                store.repair_with(&mut latest, window.end(), pieces, self.of_state(window.end())).await;
+            let repaired = store.repair_with(&mut latest, &window, pieces, self.of_state(window.end())).await;
             failure.map_or(Ok(()), Err)?;
             repaired?;
             on_window(window.end());

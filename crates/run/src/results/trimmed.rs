@@ -2,7 +2,7 @@
 
 use ranvier_model::Step;
 use ranvier_request::other_numerics;
-use ranvier_store::{Commit, History, Kept, PartContent, RunId, Store, StoreError, Verification};
+use ranvier_store::{Kept, ModelHistory, PartContent, RunId, Store, StoreError, Verification};
 
 use super::repair::{Rewriting, repair};
 use super::replay::confirm;
@@ -19,8 +19,8 @@ pub(super) async fn make_whole(
 ) -> Result<(), Error> {
     store.mend_records().await?;
     let verification = store.verify().await?;
-    let store = &store.tied_to(&verification.history).await?;
-    let (is_sound, last) = (verification.damage.is_empty(), verification.history.committed());
+    let store = &store.tied_to(&verification.log).await?;
+    let (is_sound, last) = (verification.damage.is_empty(), verification.log.committed());
     match fill_in(store, run, verification, |end| on_window(end, last)).await {
         // A mirror that deletes nothing still has the parts of a trimmed run.
         Err(Error::Refused(_) | Error::Store(StoreError::Refused(_))) if is_sound => {
@@ -42,7 +42,7 @@ async fn fill_in(
     verification: Verification,
     mut on_window: impl FnMut(Step),
 ) -> Result<(), Error> {
-    let history = &verification.history;
+    let history = &store.model_history(&verification.log).await?;
     // An earlier try may have reopened it already.
     if store.runs().await?.kept_of(run) != Some(Kept::Trimmed) && !store.reopen(run).await? {
         return match repair(store, &verification, on_window).await {
@@ -68,13 +68,15 @@ async fn fill_in(
     store.replace_log_checkpoints(history).await?;
     store.repair_secret(run).await?;
     // No part of a trimmed run is relied on, since a paused launch may still delete it.
-    let ends = history.commits().iter().map(Commit::end).collect();
-    Rewriting { store, verification: &verification, was_trimmed: true }.rewrite(&ends, on_window).await?;
-    Ok(store.collect(&store.existing_history().await?).await.map(drop)?)
+    let ends = verification.window_ends.iter().copied().collect();
+    Rewriting { store, history, damage: &verification.damage, was_trimmed: true }
+        .rewrite(&ends, on_window)
+        .await?;
+    Ok(store.collect(&store.existing_summary().await?).await.map(drop)?)
 }
 
 /// The refusal of a run that has not come out as its log says.
-async fn irreproducible(store: &Store, history: &History, why: &str) -> Result<Error, StoreError> {
+async fn irreproducible(store: &Store, history: &ModelHistory, why: &str) -> Result<Error, StoreError> {
     let run = history.run();
     let launches = store.provenance(run).await?.launches;
     let command = launches.first().map(|it| format!(", `{}` in {},", it.command, it.directory));

@@ -56,13 +56,18 @@ pub(super) struct Entry {
 impl Store {
     /// Reads the whole log. `None` if no run has been created. [`Store::summary`] is much cheaper.
     pub async fn history(&self) -> Result<Option<History>> {
+        self.fold_log(History::new).await
+    }
+
+    /// Applies all records to a fold that is `new` for the run's header. `None` if no run has been created.
+    pub(super) async fn fold_log<F: LogFold>(&self, new: impl FnOnce(RunHeader) -> F) -> Result<Option<F>> {
         let Some(header) = self.header().await? else { return Ok(None) };
-        let mut history = History::new(header);
-        let listed = self.listed_records(history.run(), 1).await?;
-        self.read_through(&mut history, listed).await?;
+        let mut fold = new(header);
+        let listed = self.listed_records(fold.summary().run(), 1).await?;
+        self.read_through(&mut fold, listed).await?;
         // The listing is too short if a deletion was under way.
-        self.confirm_opened(&mut history).await?;
-        Ok(Some(history))
+        self.confirm_opened(&mut fold).await?;
+        Ok(Some(fold))
     }
 
     /// Reads the whole log of a run that must exist.
@@ -231,7 +236,7 @@ impl Store {
     }
 
     /// For a reader, the copy of a record that lies beyond the end of the log.
-    pub(super) async fn stand_in(&self, run: RunId, number: u64) -> Result<Option<Entry>> {
+    pub(super) async fn copy_beyond_end(&self, run: RunId, number: u64) -> Result<Option<Entry>> {
         if self.is_of_a_launch {
             return Ok(None);
         }
@@ -292,7 +297,7 @@ impl Store {
         }
         // A file server's crash may take back a last record that was seen before it was synced.
         let error = if self.listed_records(run, number).await? <= number {
-            if let Some(copy) = self.stand_in(run, number).await? {
+            if let Some(copy) = self.copy_beyond_end(run, number).await? {
                 return Ok(copy);
             }
             self.vanished(&record_key(run, number))

@@ -30,8 +30,10 @@ pub struct CarriedOutput {
 }
 
 impl CarriedOutput {
-    /// Adds a machine's [share so far](crate::ShareBuilder::so_far).
+    /// Adds a machine's [share so far](crate::ShareBuilder::so_far), whose enclosed output must have been
+    /// [gathered](crate::gather_enclosed_output).
     pub fn with(mut self, share: &Share) -> Self {
+        assert!(share.enclosed.is_empty(), "carried output lies in parts");
         let epoch = if let Author::Epoch(number) = share.author { Some(number) } else { None };
         let placed = |part: &Part| Part { epoch: part.epoch.or(epoch), ..part.clone() };
         self.spikes.extend(share.spikes.iter().map(placed));

@@ -57,7 +57,7 @@ impl Store {
         // A record that is damaged, or missing while a later one is there, is reported as that.
         let found = match self.listed_records(run, number).await? > number {
             true => Some(self.existing_entry(run, number).await?),
-            false => self.stand_in(run, number).await?,
+            false => self.copy_beyond_end(run, number).await?,
         };
         if found.is_some_and(|it| it.crc32 == crc32) { Ok(()) } else { Err(self.gone()) }
     }

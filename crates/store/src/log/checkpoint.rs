@@ -85,7 +85,7 @@ impl Store {
         needs_listing: impl FnOnce(&LogSummary) -> bool,
     ) -> Result<()> {
         if progress.is_none()
-            && let Some(header) = self.header().await?
+            && let Some(header) = self.header().await?.map(Arc::new)
         {
             *progress =
                 Some(self.newest_checkpoint(&header).await?.unwrap_or_else(|| LogSummary::new(header)));
@@ -153,7 +153,7 @@ impl Store {
         let mut outdated = Vec::new();
         for records in newest_first(&self.names_of(run, LOG_CHECKPOINTS).await?) {
             // The release that wrote such a one still has a use for it.
-            if !matches!(self.read_checkpoint(log.header(), records).await?, Restored::Old) {
+            if !matches!(self.read_checkpoint(&log.header, records).await?, Restored::Old) {
                 outdated.push(checkpoint_key(run, records));
             }
         }
@@ -173,7 +173,7 @@ impl Store {
         }
     }
 
-    async fn newest_checkpoint(&self, header: &RunHeader) -> Result<Option<LogSummary>> {
+    async fn newest_checkpoint(&self, header: &Arc<RunHeader>) -> Result<Option<LogSummary>> {
         for _ in 0..MOST_LISTINGS {
             let mut are_replaced = false;
             for records in self.list_checkpoints(header.id).await? {
@@ -192,14 +192,14 @@ impl Store {
 
     /// Reads one checkpoint. Only a transient failure of the backend is an error here. If the log itself is damaged,
     /// that is reported when the log is read.
-    pub(crate) async fn read_checkpoint(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+    pub(crate) async fn read_checkpoint(&self, header: &Arc<RunHeader>, records: u64) -> Result<Restored> {
         match self.try_checkpoint(header, records).await {
             Err(error) if !error.is_transient() => Ok(Restored::Unusable(format!("cannot be used: {error}"))),
             outcome => outcome,
         }
     }
 
-    async fn try_checkpoint(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+    async fn try_checkpoint(&self, header: &Arc<RunHeader>, records: u64) -> Result<Restored> {
         let run = header.id;
         let unusable = |why: &str| Ok(Restored::Unusable(why.into()));
         let Some(bytes) = self.backend.get_text(&checkpoint_key(run, records)).await? else {
@@ -250,7 +250,7 @@ impl Store {
 
 impl LogCheckpoint {
     /// `None` if a record is not of the kind that the checkpoint says.
-    fn assemble(&self, header: RunHeader, found: &BTreeMap<u64, Entry>) -> Option<LogSummary> {
+    fn assemble(&self, header: Arc<RunHeader>, found: &BTreeMap<u64, Entry>) -> Option<LogSummary> {
         let epoch_in = |record| match &found.get(&record)?.record {
             Record::Epoch(epoch) => Some(Numbered { record, content: Arc::new(epoch.clone()) }),
             _ => None,

@@ -342,6 +342,11 @@ impl Commit {
         self.spikes.end
     }
 
+    /// Whether the window came out as it was committed, if computing it again up to `end` gave this `activity`.
+    pub fn check_recomputed(&self, end: Step, activity: &Activity) -> Result<(), crate::LogViolation> {
+        super::summary::check_recomputed(Some(self), end, activity)
+    }
+
     /// The number of the epoch whose members computed it.
     pub fn computing_epoch(&self) -> u64 {
         self.epoch - u64::from(self.is_handed_over)

@@ -3,15 +3,15 @@
 use ranvier_model::{Model, StateAssignment, Step};
 use serde_json::Value;
 
-use super::{History, LogSummary};
+use super::{LogSummary, ModelHistory};
 use crate::{Result, Store};
 
 impl Store {
-    /// As [`History::model_for_new_runs`], with a controller's edits. It also gives the step after which that model holds,
+    /// As [`ModelHistory::model_for_new_runs`], with a controller's edits. It also gives the step after which that model holds,
     /// unless that is the run's start.
     pub async fn model_for_new_runs(&self, log: &LogSummary, end: Step) -> Result<(Value, Option<Step>)> {
         let (change, mut history) =
-            (self.model_in_force(log, end).await?, History::new(log.header().clone()));
+            (self.model_in_force(log, end).await?, ModelHistory::new(log.header().clone()));
         if change.as_ref().is_some_and(|change| has_assignments(&change.model)) {
             self.read_through(&mut history, log.records()).await?;
         }
@@ -19,7 +19,7 @@ impl Store {
     }
 }
 
-impl History {
+impl ModelHistory {
     /// The latest model from before the step `end`, without the run's own inputs, and without the assignments that came
     /// with a change at their very time. Those set a variable before a stage, and are nothing that another run should repeat.
     pub fn model_for_new_runs(&self, end: Step) -> Value {

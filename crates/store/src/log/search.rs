@@ -1,6 +1,7 @@
 //! Finding old records without reading all that came before them. The committed step and the epoch's number only
 //! grow along the log, so it can be searched like a sorted list.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use futures::future::try_join_all;
@@ -42,15 +43,60 @@ impl CommitCursor {
     }
 }
 
+/// Gives the commits of some windows a few at a time.
+pub struct CommitReader<'a> {
+    store: &'a Store,
+    log: &'a LogSummary,
+    cursor: CommitCursor,
+    end: Step,
+}
+
+impl CommitReader<'_> {
+    /// The next ones, in order. `None` at the end.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<Commit>>> {
+        if self.cursor.after >= self.end.min(self.log.committed()) || self.log.last_commit().is_none() {
+            return Ok(None);
+        }
+        let mut commits = self.store.next_commits(self.log, &mut self.cursor).await?;
+        commits.retain(|commit| commit.start < self.end);
+        Ok(Some(commits))
+    }
+}
+
+/// Gives the windows of a log one at a time, and holds only a few. Unlike a [`CommitReader`] it borrows nothing.
+pub struct WindowReader {
+    cursor: CommitCursor,
+    ahead: VecDeque<Commit>,
+}
+
+impl WindowReader {
+    /// At the window of `log` that has the step after `step`.
+    pub fn new(log: &LogSummary, step: Step) -> Self {
+        Self { cursor: CommitCursor::new(log, step..step), ahead: VecDeque::new() }
+    }
+
+    /// The next window, with any repairs applied. `None` at the end of `log`.
+    pub async fn next(&mut self, store: &Store, log: &LogSummary) -> Result<Option<Commit>> {
+        if self.ahead.is_empty() {
+            self.ahead = store.next_commits(log, &mut self.cursor).await?.into();
+        }
+        Ok(self.ahead.pop_front())
+    }
+}
+
 impl Store {
     /// The windows of `log` that have a step after `span.start` and up to `span.end`, with any repairs applied.
     pub async fn commits(&self, log: &LogSummary, span: Range<Step>) -> Result<Vec<Commit>> {
-        let (mut cursor, mut commits) = (CommitCursor::new(log, span.clone()), Vec::new());
-        while cursor.after < span.end.min(log.committed()) && log.last_commit().is_some() {
-            commits.extend(self.next_commits(log, &mut cursor).await?);
+        let (mut reader, mut commits) = (self.read_commits(log, span), Vec::new());
+        while let Some(batch) = reader.next_batch().await? {
+            commits.extend(batch);
         }
-        commits.retain(|commit| commit.start < span.end);
         Ok(commits)
+    }
+
+    /// The same for a span whose commits may not all fit in memory.
+    pub fn read_commits<'a>(&'a self, log: &'a LogSummary, span: Range<Step>) -> CommitReader<'a> {
+        CommitReader { store: self, log, end: span.end, cursor: CommitCursor::new(log, span) }
     }
 
     /// The epoch of `log` that has this number.

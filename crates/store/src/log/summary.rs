@@ -79,10 +79,11 @@ impl LogSummary {
     }
 
     /// The log of a run that has just been created.
-    pub fn new(header: RunHeader) -> Self {
+    pub fn new(header: impl Into<Arc<RunHeader>>) -> Self {
+        let header = header.into();
         Self {
             totals: Activity::silence(header.populations.len()),
-            header: Arc::new(header),
+            header,
             epoch: None,
             epoch_with_members: None,
             commit: None,
@@ -223,6 +224,11 @@ impl LogSummary {
     pub fn handover(&self) -> Option<Handover> {
         let epoch = self.epoch().filter(|epoch| epoch.carried.is_none())?;
         epoch.handover.filter(|handover| handover.step > self.committed())
+    }
+
+    /// Whether a record that an `earlier` prefix of this log lacks has repaired the window with this `end`.
+    pub(crate) fn has_repaired_since(&self, earlier: &Self, end: Step) -> bool {
+        self.repairs.iter().skip(earlier.repairs.len()).any(|repair| repair.end == end)
     }
 
     pub(super) fn is_repair(&self, record: u64) -> bool {

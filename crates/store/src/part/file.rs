@@ -128,6 +128,11 @@ impl EncodedPart {
         Some(Self { key, description, index: index.into(), sections })
     }
 
+    /// Its name in the store.
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
     /// The length of its file.
     pub fn bytes(&self) -> u64 {
         self.description.bytes

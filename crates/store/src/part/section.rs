@@ -88,7 +88,7 @@ pub struct Section {
 }
 
 /// A spike or a sample: something that happens to a neuron at a step.
-pub trait RecordedEvent: Copy + Send + Sync {
+pub trait RecordedEvent: Copy + Send + Sync + 'static {
     #[doc(hidden)]
     const KIND: SectionKind;
     /// How many bytes it carries besides its place.
@@ -99,7 +99,7 @@ pub trait RecordedEvent: Copy + Send + Sync {
     #[doc(hidden)]
     fn put_value(&self, out: &mut Vec<u8>);
     #[doc(hidden)]
-    fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self;
+    fn take(step: Step, neuron: NeuronId, values: &mut &[u8]) -> Self;
 }
 
 impl RecordedEvent for Spike {
@@ -114,7 +114,7 @@ impl RecordedEvent for Spike {
     fn put_value(&self, _: &mut Vec<u8>) {}
 
     #[inline]
-    fn take(step: Step, neuron: NeuronId, _: &mut Bytes) -> Self {
+    fn take(step: Step, neuron: NeuronId, _: &mut &[u8]) -> Self {
         Self { step, neuron }
     }
 }
@@ -133,7 +133,7 @@ impl RecordedEvent for Sample {
     }
 
     #[inline]
-    fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self {
+    fn take(step: Step, neuron: NeuronId, values: &mut &[u8]) -> Self {
         Self { step, neuron, value: values.get_f64_le() }
     }
 }
@@ -245,7 +245,8 @@ impl Section {
         let mut body = self.body;
         let values = body.split_to(value_bytes.min(body.len()));
         Events {
-            gaps: Gaps::new(body),
+            codes: body,
+            bit: Gaps::FIRST_BIT,
             values,
             neurons: self.header.neurons(),
             step: self.header.first_step,
@@ -258,7 +259,10 @@ impl Section {
 
 /// A section's events in order, decoded as they are asked for. A malformed section ends too soon.
 pub struct Events<E> {
-    gaps: Option<Gaps>,
+    codes: Bytes,
+    /// Where the next code begins.
+    bit: usize,
+    /// Those of the events that are left.
     values: Bytes,
     neurons: Range<NeuronId>,
     step: Step,
@@ -279,20 +283,43 @@ impl<E> Events<E> {
     }
 }
 
+impl<E: RecordedEvent> Events<E> {
+    /// Gives events to `take` until it refuses one, and returns that. It is several times as quick as an iterator, whose state
+    /// passes through memory for each event.
+    #[inline]
+    pub fn give_while(&mut self, mut take: impl FnMut(E) -> bool) -> Option<E> {
+        let (mut gaps, mut values) = (Gaps::new(&self.codes, self.bit)?, &self.values[..]);
+        let (first, width) = (self.neurons.start, self.neurons.len() as u64);
+        let (mut step, mut column, mut left) = (self.step, self.column, self.left);
+        let refused = loop {
+            let Some(position) = left.checked_sub(1).and_then(|_| column.checked_add(gaps.next()?)) else {
+                break None;
+            };
+            column = position;
+            if position >= width {
+                let later =
+                    position.checked_div(width).and_then(|steps| step.checked_add(steps.try_into().ok()?));
+                let Some(later) = later else { break None };
+                (step, column) = (later, position % width);
+            }
+            left -= 1;
+            let event = E::take(step, first + column as u32, &mut values);
+            if !take(event) {
+                break Some(event);
+            }
+        };
+        let (bit, taken_bytes) = (gaps.bit, self.values.len() - values.len());
+        self.values.advance(taken_bytes);
+        (self.bit, self.step, self.column, self.left) = (bit, step, column, left);
+        refused
+    }
+}
+
 impl<E: RecordedEvent> Iterator for Events<E> {
     type Item = E;
 
     #[inline]
     fn next(&mut self) -> Option<E> {
-        let left = self.left.checked_sub(1)?;
-        let (position, width) =
-            (self.column.checked_add(self.gaps.as_mut()?.next()?)?, self.neurons.len() as u64);
-        self.column = position;
-        if position >= width {
-            self.step = self.step.checked_add(position.checked_div(width)?.try_into().ok()?)?;
-            self.column = position % width;
-        }
-        self.left = left;
-        Some(E::take(self.step, self.neurons.start + self.column as u32, &mut self.values))
+        self.give_while(|_| false)
     }
 }

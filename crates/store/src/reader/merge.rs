@@ -2,6 +2,7 @@
 //! merge is at its steps.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -75,18 +76,26 @@ impl<E: RecordedEvent> Cursor<E> {
     /// Decodes through the end of some `steps`, or through the step in which it comes to hold its `quota` of events. Gives the
     /// last step of which it has nothing left to decode.
     fn decode(&mut self, steps: &RangeInclusive<Step>, quota: usize, filter: &SectionFilter) -> Result<Step> {
-        while let Some(event) = self.next {
+        let (mut decoded, (first, last)) = (mem::take(&mut self.decoded), steps.clone().into_inner());
+        let is_wholly_wanted = self.is_wholly_wanted;
+        let mut take = |event: E| {
             let (step, neuron) = event.place();
-            let is_full = self.decoded.len() >= quota && self.decoded.last().map(step_of) != Some(step);
-            if step > *steps.end() || is_full {
-                return Ok(step - 1);
+            let is_taken =
+                step <= last && (decoded.len() < quota || decoded.last().map(step_of) == Some(step));
+            if is_taken && step >= first && (is_wholly_wanted || filter.contains(neuron)) {
+                decoded.push(event);
             }
-            if step >= *steps.start() && (self.is_wholly_wanted || filter.contains(neuron)) {
-                self.decoded.push(event);
-            }
-            self.next = self.rest.next();
+            is_taken
+        };
+        if self.next.is_some_and(&mut take) {
+            self.next = self.rest.give_while(take);
         }
-        if self.rest.is_complete() { Ok(Step::MAX) } else { Err(malformed(&self.key)) }
+        self.decoded = decoded;
+        match &self.next {
+            Some(next) => Ok(step_of(next) - 1),
+            None if self.rest.is_complete() => Ok(Step::MAX),
+            None => Err(malformed(&self.key)),
+        }
     }
 
     fn decoded_in(&self, steps: &RangeInclusive<Step>) -> &[E] {
@@ -99,31 +108,30 @@ fn step_of<E: RecordedEvent>(event: &E) -> Step {
     event.place().0
 }
 
-/// All events of the `runs`, which lie in these `steps`, by step and neuron. It is a counting sort by step.
+/// All events of the `runs`, which lie in these `steps`, by step and neuron. It is a counting sort by step, which moves the events
+/// that a run has in one step together.
 fn merged<E: RecordedEvent>(runs: &[&[E]], steps: &RangeInclusive<Step>) -> Vec<E> {
-    let events = || runs.iter().copied().flatten();
-    let (Some(&any), count) = (events().next(), runs.iter().map(|run| run.len()).sum::<usize>()) else {
-        return Vec::new();
-    };
+    let count = runs.iter().map(|run| run.len()).sum::<usize>();
+    let Some(&any) = runs.iter().copied().flatten().next() else { return Vec::new() };
     // Where events are rare, several steps share a bucket.
-    let length = (steps.end() - steps.start()) as usize;
+    let (first, length) = (*steps.start(), (steps.end() - steps.start()) as usize);
     let shift = (length / count + 1).ilog2();
-    let bucket = |event: &E| (step_of(event) - steps.start()) as usize >> shift;
-    let (mut places, mut before) = (vec![0; (length >> shift) + 1], 0);
-    events().for_each(|event| places[bucket(event)] += 1);
-    places.iter_mut().for_each(|place| before += std::mem::replace(place, before));
-    let mut sorted = vec![any; count];
-    for event in events() {
-        let place = &mut places[bucket(event)];
-        (sorted[*place], *place) = (*event, *place + 1);
-    }
-    // The runs come by their first neurons and seldom interleave, so most buckets are in order.
-    let mut start = 0;
-    for end in places {
-        let events = &mut sorted[std::mem::replace(&mut start, end)..end];
-        if !events.is_sorted_by_key(E::place) {
-            events.sort_by_key(E::place);
-        }
+    let bucket = move |event: &E| (step_of(event) - first) as usize >> shift;
+    let chunks = || runs.iter().flat_map(|run| run.chunk_by(move |a, b| bucket(a) == bucket(b)));
+    let (mut starts, mut before) = (vec![0; (length >> shift) + 1], 0);
+    chunks().for_each(|chunk| starts[bucket(&chunk[0])] += chunk.len());
+    starts.iter_mut().for_each(|start| before += mem::replace(start, before));
+    let (mut sorted, mut ends, mut is_unsorted) =
+        (vec![any; count], starts.clone(), vec![false; starts.len()]);
+    chunks().for_each(|chunk| {
+        let (nth, end) = (bucket(&chunk[0]), ends[bucket(&chunk[0])]);
+        // The runs come by their first neurons and seldom interleave, so most buckets are in order.
+        is_unsorted[nth] |= end > starts[nth] && sorted[end - 1].place() > chunk[0].place();
+        sorted[end..end + chunk.len()].copy_from_slice(chunk);
+        ends[nth] += chunk.len();
+    });
+    for nth in (0..starts.len()).filter(|&nth| is_unsorted[nth]) {
+        sorted[starts[nth]..ends[nth]].sort_by_key(E::place);
     }
     sorted
 }

@@ -2,9 +2,11 @@
 
 mod merge;
 mod spread;
+mod window_output;
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,13 +15,18 @@ use ranvier_model::{NeuronId, Sample, Step};
 use self::merge::{BYTES_AHEAD, Merge};
 pub use self::merge::{Batch, Pieces};
 pub use self::spread::SpikeSpread;
+pub use self::window_output::WindowOutput;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::log::CommitCursor;
 use crate::part::{RecordedEvent, SectionFilter, SectionKind};
-use crate::{Commit, LogSummary, Parts, Result, Store, StoreError, Workers};
+use crate::workers::Begun;
+use crate::{LogSummary, Parts, Result, Store, StoreError, Workers};
 
-/// A batch has at most about so many events for each thread of its reader.
-const BATCH_EVENTS: usize = 1 << 16;
+/// The most events in a batch of a reader with so many `threads`, roughly. Each batch wakes all threads several times and waits for
+/// the last, which takes longer the more they are. So each thread's share grows with their number: see `journal/reading-on-all-cores.md`.
+fn batch_events(threads: usize) -> usize {
+    threads * (threads << 14).clamp(1 << 16, 1 << 19)
+}
 
 /// Small windows are fetched together, to hide the store's latency, up to so many parts.
 const PARTS_AHEAD: usize = CALLS_IN_FLIGHT;
@@ -51,12 +58,25 @@ impl Query {
     /// About how many spikes it selects, if all neurons fire alike and all the time.
     fn spikes_in(&self, log: &LogSummary) -> u64 {
         let (start, all_neurons) = (log.header().start(), log.header().neuron_count() as usize);
-        let steps = (*self.steps.start()).max(start)..log.committed().min(*self.steps.end());
         let neurons =
             self.neurons.as_ref().map_or(all_neurons, |it| it.iter().map(|range| range.len()).sum());
         let share = |part: usize, whole: usize| (part as f64 / whole.max(1) as f64).min(1.0);
-        let share = share(steps.len(), (start..log.committed()).len()) * share(neurons, all_neurons);
+        let share = share(self.steps_in(log), (start..log.committed()).len()) * share(neurons, all_neurons);
         (log.totals().spikes() as f64 * share) as u64
+    }
+
+    /// About how many spikes would take as long to read as the samples in its steps. The log does not count samples, so this goes
+    /// by the bytes of the last window that its spikes do not explain.
+    fn work_of_samples_in(&self, log: &LogSummary) -> u64 {
+        const BYTES_A_SPIKE: u64 = 2;
+        let Some(last) = log.last_commit() else { return 0 };
+        let in_window = (last.spikes.bytes() / BYTES_A_SPIKE).saturating_sub(last.activity.spikes());
+        (in_window as f64 * self.steps_in(log) as f64 / f64::from(last.end() - last.start)) as u64
+    }
+
+    /// How many committed steps it selects.
+    fn steps_in(&self, log: &LogSummary) -> usize {
+        ((*self.steps.start()).max(log.header().start())..log.committed().min(*self.steps.end())).len()
     }
 }
 
@@ -67,7 +87,7 @@ impl Query {
 pub struct Reader<E> {
     store: Store,
     log: LogSummary,
-    filter: SectionFilter,
+    filter: Arc<SectionFilter>,
     follow: bool,
     through: Step,
     last: Step,
@@ -76,8 +96,12 @@ pub struct Reader<E> {
     /// Where the commits after those are.
     cursor: CommitCursor,
     windows: VecDeque<Merge<E>>,
+    /// The window before those, while its next batch is being decoded.
+    decoding: Option<Decoding<E>>,
     workers: Workers,
 }
+
+type Decoding<E> = Begun<(Merge<E>, Result<Pieces<E>>)>;
 
 impl Store {
     /// Reads the windows in `log`, and later ones if the query follows.
@@ -85,20 +109,20 @@ impl Store {
         let log = log.into();
         let through = query.steps.start().saturating_sub(1).max(log.header().start());
         Reader {
-            workers: Workers::for_events(if E::KIND == SectionKind::Spikes {
-                query.spikes_in(&log)
-            } else {
-                0
+            workers: Workers::for_events(match E::KIND {
+                SectionKind::Spikes => query.spikes_in(&log),
+                _ => query.work_of_samples_in(&log),
             }),
             store: self.clone(),
-            filter: match &query.neurons {
+            filter: Arc::new(match &query.neurons {
                 Some(neurons) => SectionFilter::new(&[E::KIND], neurons),
                 None => SectionFilter::all(&[E::KIND]),
-            },
+            }),
             follow: query.follow,
             through,
             last: *query.steps.end(),
             windows: VecDeque::new(),
+            decoding: None,
             upcoming: VecDeque::new(),
             cursor: CommitCursor::new(&log, through..*query.steps.end()),
             log,
@@ -121,7 +145,8 @@ impl Reader<Sample> {
     /// Makes a reader that has not yet been used give the partial sums of one of the
     /// [`signal_kinds`](ranvier_model::Network::signal_kinds).
     pub fn of_signal(mut self, name: &str, bin_steps: Step) -> Self {
-        self.filter = SectionFilter::new(&[SectionKind::of_signal(name, bin_steps)], self.filter.neurons());
+        self.filter =
+            SectionFilter::new(&[SectionKind::of_signal(name, bin_steps)], self.filter.neurons()).into();
         self
     }
 
@@ -129,7 +154,7 @@ impl Reader<Sample> {
     /// [`sample_names`](ranvier_model::Network::sample_names). Earlier formats know it by its `number` among them.
     pub fn of_variable(mut self, name: &str, number: usize) -> Self {
         let kinds = [SectionKind::samples_of(name), crate::old::samples_of(number)];
-        self.filter = SectionFilter::new(&kinds, self.filter.neurons());
+        self.filter = SectionFilter::new(&kinds, self.filter.neurons()).into();
         self
     }
 }
@@ -140,7 +165,7 @@ impl<E: RecordedEvent> Reader<E> {
         &self.log
     }
 
-    /// The threads that decode its events. They are idle between two batches, so the caller may use them too.
+    /// The threads that decode its events. The caller may use them too.
     pub fn workers(&self) -> &Workers {
         &self.workers
     }
@@ -150,20 +175,19 @@ impl<E: RecordedEvent> Reader<E> {
         Self { workers, ..self }
     }
 
-    /// Saves a reader that has not yet been used from searching the log. The `commits` are from [`Store::commits`], for
-    /// any span.
-    pub fn with_commits(mut self, commits: &[Commit]) -> Self {
-        let later = &commits[commits.partition_point(|commit| commit.end() <= self.through)..];
+    /// Saves a reader that has not yet been used from searching the log. The `windows` are consecutive ones of any span.
+    pub fn with_windows(mut self, windows: &[WindowOutput]) -> Self {
+        let later = &windows[windows.partition_point(|window| window.spikes.end <= self.through)..];
         if later.first().is_some_and(|first| first.start <= self.through) {
-            let wanted = later.iter().take_while(|commit| commit.start < self.last);
-            self.upcoming = wanted.map(|commit| commit.spikes.clone()).collect();
+            let wanted = later.iter().take_while(|window| window.start < self.last);
+            self.upcoming = wanted.map(|window| window.spikes.clone()).collect();
             let known = self.upcoming.back().map_or(self.through, |parts| parts.end);
             self.cursor = CommitCursor::new(&self.log, known..self.last);
         }
         self
     }
 
-    /// The next events, about 65,000 at most for each of its threads, unless one step has more. `None` at the end.
+    /// The next events, at most about 65,000 to 500,000 for each of its threads, unless one step has more. `None` at the end.
     pub async fn next_batch(&mut self) -> Result<Option<Batch<E>>> {
         let joined = |Pieces { events, through }: Pieces<E>| Batch { events: events.concat(), through };
         Ok(self.next_pieces().await?.map(joined))
@@ -171,6 +195,26 @@ impl<E: RecordedEvent> Reader<E> {
 
     /// The same, for a caller that goes on with the reader's [threads](Self::workers). It spares one thread a copy of all.
     pub async fn next_pieces(&mut self) -> Result<Option<Pieces<E>>> {
+        if self.decoding.is_none() && !self.fetch_for_a_batch().await? {
+            return Ok(None);
+        }
+        let (window, batch) = self.decoding.take().unwrap_or_else(|| self.begin_batch()).finish();
+        let batch = batch.inspect_err(|_| self.rewind())?;
+        self.through = batch.through;
+        if batch.through < window.end {
+            self.windows.push_front(window);
+        }
+        // Threads that the caller leaves idle, as while it writes or waits for the slowest, decode the next batch.
+        if self.workers.count() > 1
+            && self.windows.front().is_some_and(|window| !window.needs_parts(self.through))
+        {
+            self.decoding = Some(self.begin_batch());
+        }
+        Ok(Some(batch))
+    }
+
+    /// Fetches until the first window has all parts that its next step needs. Says whether there is such a step.
+    async fn fetch_for_a_batch(&mut self) -> Result<bool> {
         while self.windows.front().is_none_or(|window| window.needs_parts(self.through)) {
             if let Some(window) = self.windows.front_mut() {
                 if let Err(error) = window.fetch(&self.store, self.through, &self.filter).await {
@@ -180,18 +224,20 @@ impl<E: RecordedEvent> Reader<E> {
             } else if self.through < self.last && self.await_commit().await? {
                 self.fetch().await?;
             } else {
-                return Ok(None);
+                return Ok(false);
             }
         }
-        let window = &mut self.windows[0];
-        let batch =
-            window.take(self.through, BATCH_EVENTS * self.workers.count(), &self.filter, &self.workers);
-        let (end, batch) = (window.end, batch.inspect_err(|_| self.rewind())?);
-        self.through = batch.through;
-        if batch.through == end {
-            self.windows.pop_front();
-        }
-        Ok(Some(batch))
+        Ok(true)
+    }
+
+    /// Takes the first window away, and has its next batch decoded.
+    fn begin_batch(&mut self) -> Decoding<E> {
+        let mut window = self.windows.pop_front().expect("a window has been fetched");
+        let (after, filter, workers) = (self.through, self.filter.clone(), self.workers.clone());
+        self.workers.begin(move || {
+            let batch = window.take(after, batch_events(workers.count()), &filter, &workers);
+            (window, batch)
+        })
     }
 
     /// All that is left, in memory.

@@ -8,7 +8,7 @@ use ranvier_model::{NeuronId, Step};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::SPIKES;
 use crate::part::{SectionFilter, SectionHeader, SectionKind};
-use crate::{Commit, Part, Result, Store};
+use crate::{Part, Parts, Result, Store};
 
 /// The spikes of each section of a window, with the steps that it covers: those after the start, through the end.
 ///
@@ -29,20 +29,19 @@ impl SpikeSpread {
 }
 
 impl Store {
-    /// For the spikes of some `neurons` in the window of a `commit`. It reads the index of each part that has any.
-    pub async fn spike_spread(&self, commit: &Commit, neurons: &[Range<NeuronId>]) -> Result<SpikeSpread> {
+    /// For the spikes of some `neurons` in the spikes `parts` of a window. It reads the index of each part that has any.
+    pub async fn spike_spread(&self, parts: &Parts, neurons: &[Range<NeuronId>]) -> Result<SpikeSpread> {
         let filter = &SectionFilter::new(&[SectionKind::Spikes], neurons);
         let read_index = async |(key, part): (String, &Part)| {
-            let (mut headers, end) = (Vec::new(), part.last_step().unwrap_or(commit.end()));
+            let (mut headers, end) = (Vec::new(), part.last_step().unwrap_or(parts.end));
             let note = |header: &SectionHeader| {
                 headers.extend(filter.wants(header).then(|| (header.clone(), end)));
                 false
             };
             self.read_sections(&key, part, note).await.map(|_| headers)
         };
-        let parts =
-            commit.spikes.files(SPIKES).filter(|(_, part)| !filter.overlapping(&part.neurons).is_empty());
-        let reads = stream::iter(Vec::from_iter(parts.map(read_index))).buffered(CALLS_IN_FLIGHT);
+        let wanted = parts.files(SPIKES).filter(|(_, part)| !filter.overlapping(&part.neurons).is_empty());
+        let reads = stream::iter(Vec::from_iter(wanted.map(read_index))).buffered(CALLS_IN_FLIGHT);
         let mut sections: Vec<_> = reads.try_concat().await?;
         sections.sort_by_key(|(header, _)| header.first_step);
 

@@ -63,8 +63,15 @@ async fn an_epoch_after_another_change_is_refused_or_else_the_change_counts_as_u
     change(&script, &store, &mut history, 1).await;
     let next = epoch(&history, 1);
     assert!(mirror.check(&Record::Epoch(next.clone())).is_err());
-    history.apply(Record::Epoch(next.clone())).unwrap();
-    assert!(history.unchecked_changes().is_empty());
-    mirror.apply(Record::Epoch(EpochRecord { change_fingerprint: None, ..next })).unwrap();
-    assert_eq!(mirror.unchecked_changes(), [WINDOW]);
+    mirror.apply(Record::Epoch(EpochRecord { change_fingerprint: None, ..next.clone() })).unwrap();
+    _ = store.append(&mut history, Record::Epoch(next)).await.unwrap();
+    script.commit(&store, &mut history, 1, 1).await;
+    assert!(store.verify().await.unwrap().unchecked_changes.is_empty());
+
+    change(&script, &store, &mut history, 2).await;
+    for _ in 0..2 {
+        let unchecked = EpochRecord { change_fingerprint: None, ..epoch(&history, 1) };
+        _ = store.append(&mut history, Record::Epoch(unchecked)).await.unwrap();
+    }
+    assert_eq!(store.verify().await.unwrap().unchecked_changes, [2 * WINDOW]);
 }

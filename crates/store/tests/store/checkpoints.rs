@@ -58,7 +58,7 @@ async fn a_checkpoint_of_any_age_gives_what_the_whole_log_says() {
             if history.records().is_multiple_of(interval) {
                 store.checkpoint_log(&history).await.unwrap();
             }
-            assert_eq!(store.existing_summary().await.unwrap(), *history, "{kinds}");
+            assert_eq!(store.existing_summary().await.unwrap(), **history, "{kinds}");
             append(kind, &script, &store, &mut history).await;
         }
         let log = store.existing_summary().await.unwrap();
@@ -103,7 +103,7 @@ async fn opening_a_short_query_and_collecting_read_little_of_a_long_log() {
         (dials.whole_reads, dials.names_listed)
     };
     let log = store.existing_summary().await.unwrap();
-    assert_eq!(log, *history);
+    assert_eq!(log, **history);
     store.check_log_is_complete(&log).await.unwrap();
     let (reads, names) = take_counts();
     assert!(reads <= 20 && names <= 20, "{reads} reads and {names} names");
@@ -153,7 +153,7 @@ async fn a_checkpoint_that_is_spoilt_or_from_another_log_is_passed_over() {
     }
     for bytes in spoilt {
         fs::write(path, &bytes).unwrap();
-        assert_eq!(store.existing_summary().await.unwrap(), *history, "{}", String::from_utf8_lossy(&bytes));
+        assert_eq!(store.existing_summary().await.unwrap(), **history, "{}", String::from_utf8_lossy(&bytes));
         assert!(spikes(&store).await.unwrap() == script.recorded(3 * WINDOW));
         let verdict = store.verify().await.unwrap();
         assert_eq!((verdict.damage, verdict.unusable_checkpoints.len()), (vec![], 1));
@@ -161,7 +161,7 @@ async fn a_checkpoint_that_is_spoilt_or_from_another_log_is_passed_over() {
 
     // One of an earlier format is passed over too, and is no fault.
     fs::write(path, forge(&sound, "format", json!(1))).unwrap();
-    assert_eq!(store.existing_summary().await.unwrap(), *history);
+    assert_eq!(store.existing_summary().await.unwrap(), **history);
     assert!(store.verify().await.unwrap().unusable_checkpoints.is_empty());
 }
 
@@ -191,7 +191,7 @@ async fn a_stale_leader_neither_replaces_nor_deletes_newer_checkpoints() {
     let before = checkpoints(folder.path());
     store.checkpoint_log(&stale).await.unwrap();
     assert_eq!(checkpoints(folder.path())[1..], before);
-    assert_eq!(store.existing_summary().await.unwrap(), *history);
+    assert_eq!(store.existing_summary().await.unwrap(), **history);
 }
 
 #[tokio::test]

@@ -144,7 +144,8 @@ async fn kept_states_outlast_collectors_of_any_age_and_orphans_at_their_steps_do
     assert_eq!(store.collect_recent(&history, &[]).await, Ok(3));
     assert_eq!(files(&folder.path().join("state")).len(), 4);
     for end in [2, 3, 4, 6].map(|windows| windows * WINDOW) {
-        let reader = StateReader::of_step(&history, end, &script.everyone()).unwrap();
+        let parts = store.state_at(&history, end).await.unwrap().unwrap();
+        let reader = StateReader::new(&history, &parts, &script.everyone());
         script.assert_holds(&reader.to_end(&store).await.unwrap(), end, &script.everyone());
     }
     assert_eq!(store.nearest_state(&history, 6 * WINDOW - 1).await, Ok(4 * WINDOW));

@@ -87,7 +87,7 @@ async fn a_follower_reads_as_little_for_100_machines_as_for_20_and_catches_up_fo
 
         begin(&store, &mut history, 3).await;
         follower.skim(&mut followed, false).await.unwrap();
-        assert_eq!(followed.summary, *history);
+        assert_eq!(followed.summary, **history);
     }
     assert_eq!(bytes_read[0], bytes_read[1]);
 }
@@ -127,7 +127,7 @@ async fn a_damaged_outline_is_never_believed_and_damage_after_it_is_made_good_by
             assert!(followed.unseen.is_empty());
         } else {
             store.catch_up(&mut followed).await.unwrap();
-            assert_eq!(followed.summary, *history);
+            assert_eq!(followed.summary, **history);
         }
     }
 }

@@ -120,7 +120,7 @@ async fn a_long_log_reads_the_same_at_once_and_by_refreshing() {
     assert_eq!(store.refresh(&mut behind).await, Ok(false));
     assert_eq!(behind, history);
     assert_eq!(store.existing_history().await.unwrap(), history);
-    assert_eq!(store.existing_summary().await.unwrap(), *history);
+    assert_eq!(store.existing_summary().await.unwrap(), **history);
 }
 
 #[tokio::test]

@@ -245,7 +245,8 @@ async fn act(
             lead(script, store, &mut history).await
         }
         Process::Repair => {
-            let Verification { mut history, damage, .. } = store.verify().await?;
+            let Verification { log, damage, .. } = store.verify().await?;
+            let mut history = store.history_of(&log).await?;
             ours(history.run())?;
             assert_eq!(damage, []);
             store.replace_log_checkpoints(&history).await?;
@@ -342,13 +343,13 @@ async fn pause_and_replace(
     }
 
     if let Some(old) = replaced {
-        let Verification { history, damage, .. } = store.of_run(old).verify().await.expect(&case);
-        let has_kept_all = process == Process::Launch || history.committed() >= 2 * WINDOW;
+        let Verification { log, damage, .. } = store.of_run(old).verify().await.expect(&case);
+        let has_kept_all = process == Process::Launch || log.committed() >= 2 * WINDOW;
         assert!(damage.is_empty() && has_kept_all, "{case}: {damage:?}");
     }
     lead(&new, &store, &mut history).await.expect(&case);
     let verification = store.verify().await.expect(&case);
-    assert_eq!((verification.history, verification.damage), (history, Vec::new()), "{case}");
+    assert_eq!((verification.log, verification.damage), (history.into(), Vec::new()), "{case}");
     assert_eq!(spikes(&store).await.expect(&case), new.recorded(2 * WINDOW), "{case}");
     assert_eq!(store.stores_below().await.unwrap().locations.len(), 1, "{case}");
     remove(&store).await;
@@ -454,7 +455,7 @@ async fn a_paused_leader_leaves_alone_an_older_copy_of_its_run() {
     assert_eq!(store.collect_state(&history).await, Err(gone.clone()));
     assert_eq!(store.append(&mut history, commit).await, Err(gone));
     let verification = store.verify().await.unwrap();
-    assert_eq!((verification.history, verification.damage), (earlier, Vec::new()));
+    assert_eq!((verification.log, verification.damage), (earlier.into(), Vec::new()));
 }
 
 #[tokio::test]

@@ -58,12 +58,9 @@ async fn a_fork_outlives_its_parent_and_keeps_its_first_state() {
     begin(&child, &mut history, 2).await;
     script.commit(&child, &mut history, 2, 1).await;
     child.collect(&history).await.unwrap();
+    let first = child.state_at(&history, history.header().start()).await.unwrap().unwrap();
     script.assert_holds(
-        &StateReader::of_step(&history, history.header().start(), &everyone)
-            .unwrap()
-            .to_end(&child)
-            .await
-            .unwrap(),
+        &StateReader::new(&history, &first, &everyone).to_end(&child).await.unwrap(),
         2 * WINDOW,
         &everyone,
     );

@@ -145,7 +145,7 @@ async fn the_spread_of_a_windows_spikes_is_known_although_one_rank_was_ahead() {
     let share = store.save(ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, 1200), pieces).await.unwrap();
     let commit = history.next_commit(&[share], Value::Null).unwrap();
     assert!(commit.spikes.shares[0].len() > 1);
-    let spread = store.spike_spread(&commit, &script.everyone()).await.unwrap();
+    let spread = store.spike_spread(&commit.spikes, &script.everyone()).await.unwrap();
     for start in (900..1000).step_by(5) {
         let share = spread.share_of(start..1000);
         assert!((share - f64::from(1000 - start) / 100.0).abs() < 1e-9, "{share} after {start}");

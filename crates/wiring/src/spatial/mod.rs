@@ -100,9 +100,11 @@ impl SpatialWiring {
         })
     }
 
-    /// False only if a source has no synapse on any of some `targets`.
-    pub(crate) fn may_reach(&self, source: u32, targets: &Range<u32>) -> bool {
-        Cells::covering(&self.sampler, targets.clone(), &[]).may_be_reached_from(&self.sampler, source)
+    /// False only if some `sources` have no synapse on any of some `targets`.
+    pub(crate) fn may_reach(&self, sources: &Range<u32>, targets: &Range<u32>) -> bool {
+        let cells = Cells::covering(&self.sampler, targets.clone(), &[]);
+        let in_reach = cells.sources_in_reach(&self.sampler, LISTED_SOURCES);
+        in_reach.iter().any(|it| it.start < sources.end && sources.start < it.end)
     }
 
     /// Its synapses onto some `targets`.

@@ -1,7 +1,7 @@
 //! Finding the arrival at which a neuron has just the degree that its rule fixes.
 //!
-//! Its candidates are drawn up to a trial time, and again up to a later one if too few have arrived. The answer
-//! depends on none of the trials, nor on which other neurons are worked out with it.
+//! Its candidates are drawn up to a tentative time, and again up to a later one if too few have arrived. The answer
+//! depends on none of those times, nor on which other neurons are worked out with it.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -56,14 +56,14 @@ fn of_sources(sharing: &[Sampler], degree: u32, sources: Range<u32>) -> Vec<u64>
     };
     let rate = sharing.iter().map(|sampler| sampler.rule.partners * share(sampler)).sum();
     let mut scratch = Scratch::default();
-    search(degree, rate, sources.clone().map(|source| sharing[0].has_source(source)), |trials, arrivals| {
-        let pending = sources.clone().zip(trials.iter().copied()).filter(|&(_, trial)| trial > 0);
-        let (pending, trials): (Vec<u32>, Vec<u64>) = pending.unzip();
+    search(degree, rate, sources.clone().map(|source| sharing[0].has_source(source)), |limits, arrivals| {
+        let pending = sources.clone().zip(limits.iter().copied()).filter(|&(_, limit)| limit > 0);
+        let (pending, limits): (Vec<u32>, Vec<u64>) = pending.unzip();
         for (sampler, cells) in sharing.iter().zip(&cells) {
             sampler.sample(
                 cells,
                 &pending,
-                Thresholds::OfSources(&trials),
+                Thresholds::OfSources(&limits),
                 &mut scratch,
                 &mut |candidates| {
                     for at in candidates.kept() {
@@ -87,15 +87,15 @@ pub fn of_targets(own: &Sampler, sharing: &[Sampler], degree: u32, targets: &Ran
     for part in own.targets.cells(targets, LARGEST_CELL) {
         let part = part.neurons.start.max(targets.start)..part.neurons.end.min(targets.end);
         let are_targets = part.clone().map(|target| own.target_view.position(target).is_some());
-        thresholds.extend(search(degree, rate, are_targets, |trials, arrivals| {
+        thresholds.extend(search(degree, rate, are_targets, |limits, arrivals| {
             for sampler in sharing {
-                let cells = Cells::covering(sampler, part.clone(), trials);
+                let cells = Cells::covering(sampler, part.clone(), limits);
                 for sources in chunks(cells.sources_in_reach(sampler, LISTED_SOURCES)) {
                     let sources: Vec<u32> = sources.filter(|&source| sampler.has_source(source)).collect();
                     sampler.sample(
                         &cells,
                         &sources,
-                        Thresholds::OfTargets(trials),
+                        Thresholds::OfTargets(limits),
                         &mut scratch,
                         &mut |candidates| {
                             for at in candidates.kept() {
@@ -112,7 +112,7 @@ pub fn of_targets(own: &Sampler, sharing: &[Sampler], degree: u32, targets: &Ran
 }
 
 /// The `degree`th arrival of each neuron that is `wanted`, and 0 for the others. They arrive at about this `rate`.
-/// `draw` is given a trial threshold for each, which is 0 if it is done, and adds the arrivals up to that.
+/// `draw` is given a tentative threshold for each, which is 0 if it is done, and adds the arrivals up to that.
 fn search(
     degree: u32,
     rate: f64,

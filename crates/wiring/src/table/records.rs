@@ -9,8 +9,10 @@ use std::ops::Range;
 
 use fearless_simd::Simd;
 use ranvier_model::Step;
-use ranvier_simd::hints::{self, FetchQueue};
+use ranvier_simd::hints::{self, FetchQueue, Prefetcher};
 use ranvier_simd::{records, transposed, unrolled};
+
+use super::by_target::{TargetColumns, TargetOrder};
 
 const VALUE: usize = size_of::<f64>();
 /// A synapse's *word* has its place in the high half, and its extra delay or else the end of the record before in the low one.
@@ -26,6 +28,8 @@ pub struct SynapseRecords {
     len: usize,
     /// It has no more bits than a synapse's number, so that their product is known not to overflow.
     bytes_each: u32,
+    /// If there are such columns, they have the values, and a record is only a word.
+    by_target: Option<Box<TargetColumns>>,
 }
 
 impl SynapseRecords {
@@ -39,6 +43,7 @@ impl SynapseRecords {
             bytes: hints::with_huge_pages(room * bytes_each + WORD),
             len: 0,
             bytes_each: bytes_each as u32,
+            by_target: None,
         }
     }
 
@@ -62,6 +67,9 @@ impl SynapseRecords {
 
     /// Gives each record so many `values`. It keeps those that it has room for, and any new ones are 0.
     pub fn resize_values(&mut self, values: usize) {
+        if let Some(columns) = &mut self.by_target {
+            return columns.resize_values(values);
+        }
         let (old, head) = (self.bytes_each as usize, self.bytes_each as usize % VALUE);
         if old != head + values * VALUE {
             let mut resized = Self::new(values, head < WORD, self.len);
@@ -75,6 +83,29 @@ impl SynapseRecords {
             records.for_each(|(to, from)| to[..new.min(old)].copy_from_slice(&from[..new.min(old)]));
             *self = Self { len: self.len, ..resized };
         }
+    }
+
+    /// Leaves its values to some `columns` that have a copy of them.
+    pub(super) fn move_values_to(&mut self, columns: TargetColumns) {
+        self.resize_values(0);
+        self.by_target = Some(columns.into());
+    }
+
+    /// The order of its values, if they lie in columns by target.
+    #[inline(always)]
+    pub fn by_target(&self) -> Option<&TargetOrder> {
+        self.by_target.as_ref().map(|it| &it.order)
+    }
+
+    /// Those columns.
+    pub fn by_target_mut(&mut self) -> Option<&mut TargetColumns> {
+        self.by_target.as_deref_mut()
+    }
+
+    /// Whether each record has just one value.
+    #[inline(always)]
+    pub fn has_one_value(&self) -> bool {
+        (SHORT..=LONG).contains(&self.bytes_each())
     }
 
     /// The number of synapses.
@@ -107,12 +138,18 @@ impl SynapseRecords {
     /// The `nth` value of a synapse.
     #[inline(always)]
     pub fn value(&self, synapse: usize, nth: usize) -> f64 {
-        f64::from_ne_bytes(read(&self.bytes, self.start(synapse) + offset(nth)))
+        match &self.by_target {
+            Some(columns) => columns.value(synapse, nth),
+            None => f64::from_ne_bytes(read(&self.bytes, self.start(synapse) + offset(nth))),
+        }
     }
 
     /// Sets it.
     #[inline(always)]
     pub fn set_value(&mut self, synapse: usize, nth: usize, value: f64) {
+        if let Some(columns) = &mut self.by_target {
+            return columns.set_value(synapse, nth, value);
+        }
         let at = self.start(synapse) + offset(nth);
         self.bytes[at..at + VALUE].copy_from_slice(&value.to_ne_bytes());
     }
@@ -123,7 +160,13 @@ impl SynapseRecords {
         if self.bytes_each as usize % VALUE == WORD { 0xffff } else { 0 }
     }
 
-    /// Gives a synapse's [word](Self::delay_mask) and its `nth` value.
+    /// The [word](Self::delay_mask) of a synapse.
+    #[inline(always)]
+    pub fn word(&self, synapse: usize) -> u32 {
+        u32::from_le_bytes(read(&self.bytes, self.start(synapse)))
+    }
+
+    /// Gives that and the synapse's `nth` value, which must lie in its record.
     #[inline(always)]
     pub fn words_with(&self, nth: usize) -> impl Fn(u32) -> (u32, f64) + Copy {
         let (bytes, bytes_each) = (&self.bytes[..], self.bytes_each as usize);
@@ -138,6 +181,9 @@ impl SynapseRecords {
     /// Copies the `nth` value of each of some `synapses` to a `column`.
     #[inline(never)]
     pub fn gather(&self, nth: usize, synapses: &[u32], column: &mut [f64]) {
+        if let Some(columns) = &self.by_target {
+            return columns.gather(nth, synapses, column);
+        }
         let (bytes, bytes_each) = (&self.bytes[offset(nth)..], self.bytes_each as usize);
         for (value, &synapse) in column.iter_mut().zip(synapses) {
             *value = f64::from_ne_bytes(read(bytes, synapse as usize * bytes_each));
@@ -147,6 +193,9 @@ impl SynapseRecords {
     /// Copies them back.
     #[inline(never)]
     pub fn scatter(&mut self, nth: usize, synapses: &[u32], column: &[f64]) {
+        if let Some(columns) = &mut self.by_target {
+            return columns.scatter(nth, synapses, column);
+        }
         let (bytes, bytes_each) = (&mut self.bytes[offset(nth)..], self.bytes_each as usize);
         for (value, &synapse) in column.iter().zip(synapses) {
             let at = synapse as usize * bytes_each;
@@ -163,6 +212,9 @@ impl SynapseRecords {
         synapses: &[[u32; 4]],
         columns: [&mut [f64]; Self::GROUP],
     ) {
+        if let Some(own) = &self.by_target {
+            return (nth..).zip(columns).for_each(|(nth, it)| own.gather(nth, synapses.as_flattened(), it));
+        }
         let (bytes, bytes_each) = (&self.bytes[offset(nth)..], self.bytes_each as usize);
         let columns = columns.map(|column| &mut column.as_chunks_mut().0[..synapses.len()]);
         for (at, synapses) in synapses.iter().enumerate() {
@@ -183,6 +235,9 @@ impl SynapseRecords {
         synapses: &[[u32; 4]],
         columns: [&[f64]; Self::GROUP],
     ) {
+        if let Some(own) = &mut self.by_target {
+            return (nth..).zip(columns).for_each(|(nth, it)| own.scatter(nth, synapses.as_flattened(), it));
+        }
         let (bytes, bytes_each) = (&mut self.bytes[offset(nth)..], self.bytes_each as usize);
         let columns = columns.map(|column| &column.as_chunks().0[..synapses.len()]);
         for (at, synapses) in synapses.iter().enumerate() {
@@ -200,6 +255,11 @@ impl SynapseRecords {
     pub fn queue(&self, runs: impl Iterator<Item = Range<usize>>, queue: &mut FetchQueue) {
         let overlap = WORD - self.bytes_each as usize % VALUE;
         queue.add_spans(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
+    }
+
+    /// It will fetch the records of a `run` of synapses.
+    pub fn prefetcher(&self, run: Range<usize>) -> Prefetcher {
+        Prefetcher::new(&self.bytes[self.start(run.start)..self.start(run.end)])
     }
 
     /// Copies the [words](Self::delay_mask) and the first values of some `runs` of synapses to two columns, end to end.
@@ -238,6 +298,42 @@ impl SynapseRecords {
                 _ => records::repack::<SHORT>(&mut self.bytes[bytes], own),
             }
         }
+    }
+
+    /// Copies the [words](Self::delay_mask) of the synapses from the `first` on to a column.
+    #[inline(never)]
+    pub fn read_words(&self, first: usize, words: &mut [u32]) {
+        let bytes = &self.bytes[self.start(first)..];
+        self.for_each_start(words, |start, word| *word = u32::from_le_bytes(read(bytes, start)));
+    }
+
+    /// The same for their `nth` values, which must lie in the records.
+    #[inline(never)]
+    pub fn read_span(&self, nth: usize, first: usize, values: &mut [f64]) {
+        let bytes = &self.bytes[self.start(first) + offset(nth)..];
+        self.for_each_start(values, |start, value| *value = f64::from_ne_bytes(read(bytes, start)));
+    }
+
+    /// Copies those back.
+    #[inline(never)]
+    pub fn write_span(&mut self, nth: usize, first: usize, values: &mut [f64]) {
+        let (mut all, start) = (std::mem::take(&mut self.bytes), self.start(first) + offset(nth));
+        let bytes = &mut all[start..];
+        self.for_each_start(values, |at, value| bytes[at..at + VALUE].copy_from_slice(&value.to_ne_bytes()));
+        self.bytes = all;
+    }
+
+    /// Shows `visit` each of some `items` of consecutive synapses, with the distance of its record from the first.
+    #[inline(always)]
+    fn for_each_start<T>(&self, items: &mut [T], mut visit: impl FnMut(usize, &mut T)) {
+        let (groups, rest) = items.as_chunks_mut::<4>();
+        // With so few bits, no position can overflow.
+        let (mut start, bytes_each) = (0u32, self.bytes_each as usize);
+        for group in groups {
+            unrolled!(for nth in [0, 1, 2, 3] visit(start as usize + nth * bytes_each, &mut group[nth]));
+            start += 4 * self.bytes_each;
+        }
+        rest.iter_mut().enumerate().for_each(|(nth, item)| visit(start as usize + nth * bytes_each, item));
     }
 
     /// Those of a `row` that end on some `places`, among so many in `all`.

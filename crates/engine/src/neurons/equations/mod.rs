@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fearless_simd::Level;
-use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot};
+use ranvier_equations::{Compiled, Executable, LANES, Register, Requirement, Routine, Slot, StepDecay};
 use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::Purpose;
 
@@ -240,6 +240,10 @@ impl NeuronModel for EquationNeurons {
 
     fn is_plain_variable(&self, recordable: usize) -> bool {
         recordable < self.programs.compiled.variables.len()
+    }
+
+    fn decays(&self) -> &[Option<StepDecay>] {
+        &self.programs.compiled.decays
     }
 
     fn observe_strip(

@@ -147,6 +147,12 @@ impl Archives {
         self.slow_traces.set(place, spikes.map(|it| it.slow));
     }
 
+    /// The places of the neurons that have a spike `after` one step and `through` another.
+    pub fn places_with_spikes(&self, after: Step, through: Step) -> Vec<usize> {
+        let recent = self.newest.iter().enumerate().filter(|it| it.1.steps[0] > after + SHIFT).map(|it| it.0);
+        recent.filter(|&place| self.all[place][self.last_through(place, through)].step > after).collect()
+    }
+
     /// The shifted step and the trace of a neuron's last spike before the shifted step `now`, which is not its newest.
     #[inline(always)]
     pub fn last_before(&self, place: usize, now: Step) -> (Step, f64) {

@@ -1,9 +1,13 @@
 //! The assignments to the synapses of a table. It knows nothing of how they learn.
 
 use ranvier_model::{
-    MiscountedWeights, Network, NeuronId, Projection, Stdp, Step, SynapseVariable, View, WeightAssignment,
+    AssignedWeights, MiscountedWeights, Network, NeuronId, Projection, Stdp, Step, SynapseVariable, View,
+    WeightAssignment,
 };
 use ranvier_wiring::SynapseTable;
+
+use super::equations::drawn_items;
+use super::synapses::WEIGHT;
 
 /// They follow from the model, and so are no state. What is saved at their time is still without them.
 pub struct WeightAssignments {
@@ -12,17 +16,23 @@ pub struct WeightAssignments {
     first_source: NeuronId,
     first_target: NeuronId,
     bounds: (f64, f64),
+    /// If each synapse has a `Wmax` of its own, the number of that among its values.
+    own_bound: Option<usize>,
 }
 
 impl WeightAssignments {
     pub fn new(network: &Network, projection: &Projection, stdp: &Stdp) -> Self {
         let [first_source, first_target] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
+        let bounds = stdp.clipping_bounds();
+        let bounded = projection.synapse_equations().filter(|it| it.is_built_in && bounds.1.is_finite());
+        let own_bound = bounded.and_then(|it| drawn_items(it).position(|item| it.params[item].0 == "Wmax"));
         Self {
             all: projection.assignments.clone(),
             first_source,
             first_target,
-            bounds: stdp.clipping_bounds(),
+            bounds,
+            own_bound: own_bound.map(|nth| WEIGHT + 1 + nth),
         }
     }
 
@@ -46,11 +56,15 @@ impl WeightAssignments {
         values: &mut [f64],
     ) -> Result<(), (NeuronId, MiscountedWeights)> {
         let indices = table.neurons.start - self.first_target..table.neurons.end - self.first_target;
+        let own_bound = self.own_bound.filter(|_| matches!(assignment.weights, AssignedWeights::Scaled(_)));
         let outcome = assignment.apply(&indices, |visit| {
             for (&synapse, value) in numbers.iter().zip(values) {
+                // A weight may have been set beyond its own bound, as in NEST. It then grows no further.
+                let most = own_bound.map(|it| table.records.value(synapse, it).abs().max(value.abs()));
                 visit(indices.start + table.place(synapse) as u32, value);
                 if assignment.variable == SynapseVariable::Weight {
                     *value = value.clamp(self.bounds.0, self.bounds.1);
+                    most.into_iter().for_each(|most| *value = value.clamp(-most, most));
                 }
             }
         });

@@ -80,6 +80,13 @@ impl PlasticSynapses {
         if self.moves_whole_parts(slots) {
             let runs = slots.parts.iter().map(RowPart::synapses);
             dispatch!(self.level, simd => records.read_runs(simd, runs, &mut words.all[..], &mut values[..]));
+        } else if records.by_target().is_some() {
+            words
+                .all
+                .iter_mut()
+                .zip(slots.numbers())
+                .for_each(|(word, &it)| *word = records.word(it as usize));
+            records.gather(number, slots.numbers(), &mut values[..]);
         } else {
             let read = records.words_with(number);
             for vector in 0..slots.len.min(BATCH).div_ceil(LANES) {
@@ -101,8 +108,8 @@ impl PlasticSynapses {
     }
 
     /// That takes long parts, and records with only a weight.
-    fn moves_whole_parts(&self, slots: &Slots) -> bool {
-        slots.has_long_parts() && self.table.records.bytes_each() < 2 * size_of::<f64>()
+    pub(super) fn moves_whole_parts(&self, slots: &Slots) -> bool {
+        slots.has_long_parts() && self.table.records.has_one_value()
     }
 
     /// Passes on the weights of a `batch`, whose delays count from its steps. The targets are about to take the `coming` one.

@@ -99,18 +99,17 @@ impl PlasticProjection {
 
     /// Does some `work` on the synapses of some `rows`, and then puts their values back as they were.
     pub(super) fn undoing<T>(&mut self, rows: &[Row], work: impl FnOnce(&mut Self) -> T) -> T {
-        let count = self.rule.equations().map_or(1, |rule| rule.values());
-        let values = || {
-            rows.iter()
-                .flat_map(|it| it.1.clone())
-                .flat_map(|synapse| (0..count).map(move |nth| (synapse, nth)))
-        };
-        let before =
-            Vec::from_iter(values().map(|(synapse, nth)| self.synapses.table.records.value(synapse, nth)));
+        let mut synapses = Vec::new();
+        rows.iter().for_each(|row| synapses.extend(row.1.start as u32..row.1.end as u32));
+        let mut before =
+            vec![vec![0.0; synapses.len()]; self.rule.equations().map_or(1, |rule| rule.values())];
+        for (nth, values) in before.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+            self.synapses.table.records.gather(nth, &synapses, values);
+        }
         let result = work(self);
-        values()
-            .zip(before)
-            .for_each(|((synapse, nth), value)| self.synapses.table.records.set_value(synapse, nth, value));
+        for (nth, values) in before.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            self.synapses.table.records.scatter(nth, &synapses, values);
+        }
         result
     }
 
@@ -129,11 +128,8 @@ impl StdpInput {
     /// Keeps the archives short. Call after each `step`, before anything is sampled or read, so that all see the same.
     pub(super) fn catch_up_to_forget(&mut self, step: Step) {
         let interval = SWEEPS_A_CATCH_UP * self.sweep_steps;
-        let Some(rule) =
-            self.projections[0].rule.equations().filter(|_| step > 0 && step.is_multiple_of(interval))
-        else {
-            return;
-        };
+        let is_due = step > 0 && step.is_multiple_of(interval) && self.pairing_steps.is_none();
+        let Some(rule) = self.projections[0].rule.equations().filter(|_| is_due) else { return };
         let archives = &self.targets.archives.all;
         // It shows in the weights of lazy synapses, so those do it at times that no layout changes.
         if rule.is_lazy || archives.iter().map(|it| it.len() - 1).sum::<usize>() > FEW_EVENTS * archives.len()

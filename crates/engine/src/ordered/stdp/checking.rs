@@ -50,14 +50,15 @@ impl PlasticProjection {
             }
         }
         if rule.is_shared && !rule.numbers.source.is_empty() {
-            let width = rule.numbers.target.end - rule.numbers.clock;
+            let numbers = &rule.numbers.source;
             for rows in
                 in_groups(synapses.table.rows().map(|(source, row)| (source, row.start..row.start + 1)))
             {
-                for (row, values) in
-                    rows.iter().zip(self.shared_values(&rows, Some(at), targets).chunks(width))
+                for (row, values) in rows
+                    .iter()
+                    .zip(self.shared_values(&rows, numbers.clone(), Some(at), targets).chunks(numbers.len()))
                 {
-                    let first = rule.numbers.source.clone().zip(&values[1..]).find(|it| it.1.is_nan());
+                    let first = numbers.clone().zip(values).find(|it| it.1.is_nan());
                     invalid.extend(first.map(|(number, &value)| InvalidValue {
                         synapse: row.1.start,
                         number,

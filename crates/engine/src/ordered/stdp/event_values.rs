@@ -51,13 +51,13 @@ impl EventValues {
     }
 
     /// Gives a neuron an event with these `values`.
-    pub fn push(&mut self, place: usize, values: &[f64]) {
+    pub fn push(&mut self, place: usize, values: impl ExactSizeIterator<Item = f64>) {
         let all = &mut self.all[place];
         if all.capacity() - all.len() < values.len() {
             // Doubling would waste as much as the events take.
             all.reserve_exact((4 * values.len()).max(all.len() / 8));
         }
-        all.extend_from_slice(values);
+        all.extend(values);
         self.update_columns(place);
     }
 

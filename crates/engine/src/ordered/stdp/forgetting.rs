@@ -8,8 +8,9 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Step, TraceRule};
+use ranvier_model::{Network, Projection, Step};
 
+use super::catching_up::SWEEPS_A_CATCH_UP;
 use super::decay::LIFETIME_TAUS;
 use super::{SourceTraces, StdpInput};
 
@@ -24,9 +25,25 @@ const SWEEPS_A_FULL_ONE: Step = 8;
 /// None looks at one that has grown by less than one part in so many.
 const GROWTH_BEFORE_SWEEP: usize = 12;
 
+/// For how long after a source's spike the synapses of a `projection` await those of their targets, if they do.
+pub fn lifetime_ms(projection: &Projection) -> Option<f64> {
+    let of_rule = projection.trace_rule().map(|rule| rule.params.get(rule.kind().tau_plus));
+    Some(LIFETIME_TAUS * of_rule.or_else(|| projection.synapse_equations()?.pairing_ms)?)
+}
+
+/// No event of a target matters to a spike that is further from it than so many steps, if a `projection` has equations with
+/// `pairing_times`. It is the same for all such projections onto that population, so that it does not depend on the blocks.
+pub fn pairing_steps(network: &Network, projection: &Projection) -> Option<Step> {
+    let steps = |it: &Projection| {
+        let lifetime = (it.synapse_equations().and(lifetime_ms(it))? / network.dt_ms).ceil() as Step;
+        Some(lifetime.saturating_add(2 * (network.steps_to_sums(it) + network.delay_steps(it).end())))
+    };
+    steps(projection)?;
+    network.projections.iter().filter(|it| it.target == projection.target).filter_map(steps).max()
+}
+
 /// How much of its past a target is expected to keep for so many `sources`, whose last spikes have these `ages` in ms.
-pub fn awaited_ms(rule: &TraceRule, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 {
-    let lifetime_ms = LIFETIME_TAUS * rule.params.get(rule.kind().tau_plus);
+pub fn awaited_ms(lifetime_ms: f64, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 {
     let covered = |(ages, share): &(Range<f64>, f64)| {
         // The lifetimes of the traces overlap by chance.
         let (length, lifetimes) = (ages.end - ages.start, sources * share * lifetime_ms.min(ages.end));
@@ -36,6 +53,44 @@ pub fn awaited_ms(rule: &TraceRule, sources: f64, ages: &[(Range<f64>, f64)]) ->
 }
 
 impl StdpInput {
+    /// As [`Self::sweep`], for equations with these [`pairing_steps`]. A target keeps its events that are so near to the present or to
+    /// the last spike of any of its sources, and the last one before each such stretch.
+    pub(super) fn sweep_events(&mut self, step: Step, pairing_steps: Step, traces: &SourceTraces) {
+        if !step.is_multiple_of(SWEEPS_A_CATCH_UP * self.sweep_steps) {
+            return;
+        }
+        let (targets, old) = (&mut *self.targets, step.saturating_sub(pairing_steps));
+        let archives = &targets.archives;
+        // For each event that may be dropped, where the longest run of awaited events ends that begins with it.
+        let run_ends = (0..archives.all.len()).map(|place| vec![0; archives.last_through(place, old)]);
+        let mut run_ends = Vec::from_iter(run_ends);
+        for projection in self.projections.iter().filter(|projection| !projection.synapses.is_empty()) {
+            let (table, reach) = (&projection.synapses.table, projection.synapses.reach() + 1);
+            traces.of(projection.index).visit_rows(table, |last, synapses| {
+                let (after, through) =
+                    (last.step.saturating_sub(reach), last.step.saturating_add(pairing_steps));
+                for place in synapses.take_while(|_| after < old).map(|synapse| table.place(synapse)) {
+                    if let Some(end) = run_ends[place].get_mut(archives.last_through(place, after)) {
+                        *end = (archives.last_through(place, through) + 1).max(*end);
+                    }
+                }
+            });
+        }
+        for (place, run_ends) in run_ends.into_iter().enumerate() {
+            let ends = run_ends.into_iter().scan(1, |end, own| {
+                *end = own.max(*end);
+                Some(*end)
+            });
+            let is_awaited = Vec::from_iter(ends.enumerate().map(|(at, end)| at < end));
+            if is_awaited.contains(&false) {
+                let is_kept = |at: usize| is_awaited.get(at).is_none_or(|&it| it);
+                let events = std::mem::take(&mut targets.archives.all[place]).into_iter().enumerate();
+                targets.archives.replace(place, events.skip(1).filter(|it| is_kept(it.0)).map(|it| it.1));
+                targets.variables.retain(place, is_kept);
+            }
+        }
+    }
+
     /// Sweeps the archives after this `step`, which all blocks have reached.
     pub(super) fn sweep(&mut self, step: Step, traces: &SourceTraces) {
         let Self { targets, projections, sweep_steps, .. } = self;

@@ -15,26 +15,33 @@
 
 mod agenda;
 mod archive;
+mod arrivals;
 mod assigning;
 mod batch;
 mod catching_up;
 mod checking;
 mod decay;
+mod draws;
 mod equations;
 mod event_values;
 mod forgetting;
 mod helping;
 mod intervals;
 mod pairing;
+mod pass_groups;
+mod passes;
 mod presynaptic;
 mod program;
 mod projection;
+mod recent_values;
 mod recording;
 mod row_groups;
 mod rows;
 mod saving;
+mod series;
 mod shared;
 mod sharing;
+mod spike_probe;
 mod synapses;
 mod target_variables;
 mod task;
@@ -44,9 +51,10 @@ mod variables;
 use std::ops::Range;
 use std::sync::Arc;
 
+use ranvier_equations::StepDecay;
 use ranvier_model::{
-    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Spike, StateColumn, Step,
-    Synapse, WeightAssignment,
+    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Seeds, Spike, StateColumn,
+    Step, Synapse, WeightAssignment,
 };
 use ranvier_wiring::Listing;
 
@@ -59,20 +67,24 @@ use self::decay::{TraceDecay, TracedSpike};
 use self::equations::Event;
 pub use self::equations::Numbering;
 pub use self::event_values::EventValues;
-pub use self::forgetting::awaited_ms;
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
+pub use self::forgetting::{awaited_ms, lifetime_ms, pairing_steps};
 use self::helping::LendableTargets;
 pub use self::helping::OpenTasks;
+use self::pass_groups::PassGroup;
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
 pub use self::saving::{SPIKE_BYTES, SavedSynapses};
 pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::pending::PendingEvents;
-use super::{OrderedInput, OrderedScratch, RecentSpikes};
+use super::{OrderedInput, OrderedScratch, RecentSpikes, StepPass};
 use crate::columns::ColumnNames;
+use crate::coupling::ValueHistories;
 use crate::fault::first_fault;
+use crate::neurons::SummedInput;
 use crate::sums::Sums;
+use crate::thread_pool::Threads;
 use crate::{FaultKind, StateError};
 
 /// Plastic synapses onto one block that need the same of their targets. All have built-in rules, or all follow equations.
@@ -83,12 +95,16 @@ pub struct StdpInput {
     targets: LendableTargets,
     /// The archives are swept at the multiples of this.
     sweep_steps: Step,
+    /// See [`pairing_steps`].
+    pairing_steps: Option<Step>,
     /// One for each receptor.
     pending: Vec<PendingEvents>,
     /// What the names of its own columns begin with.
     prefix: String,
     /// The last step, if it has synapses that follow equations and have yet to catch up with that.
     behind: Option<Step>,
+    passes: Vec<PassGroup>,
+    step_pass: Option<StepPass>,
 }
 
 struct TargetHistory {
@@ -175,14 +191,18 @@ impl StdpInput {
         let sweep_steps = sweep_steps(network);
         let mut input = Self {
             neurons,
+            passes: PassGroup::all(listings, &projections),
+            step_pass: Self::order_of_step_pass(listings, &projections),
             projections,
             targets: targets.into(),
             sweep_steps,
+            pairing_steps: pairing_steps(network, &network.projections[first]),
             pending,
             prefix,
             behind: None,
         };
         input.note_forms();
+        input.take_first_sums();
         Ok(input)
     }
 
@@ -203,7 +223,8 @@ impl OrderedInput for StdpInput {
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
         let (targets, (scratch, agenda)) = (self.targets.before(step), scratch.with_agenda());
         // Threads tend to need the same tables at the same moment. So they share them out, and do not queue for each in turn.
-        let is_due = |it: &PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty();
+        let is_due =
+            |it: &PlasticProjection| it.steps_done == 0 && !it.synapses.is_empty() && it.takes_spikes;
         for projection in self.projections.iter().filter(|it| is_due(it)) {
             let through =
                 projection.last_to_learn(step, sources).saturating_sub(projection.synapses.lookahead);
@@ -215,14 +236,10 @@ impl OrderedInput for StdpInput {
                 projection.steps_done -= 1;
                 continue;
             }
-            projection.taken_through = (step - 1).saturating_sub(projection.synapses.lookahead);
-            if let Rule::Equations(rule) = &mut projection.rule {
-                projection.synapses.switch_learning(rule, step - 1, 0..projection.synapses.len());
-                rule.end_switch();
+            if self.step_pass != Some(StepPass::BeforeSpikes) {
+                has_new_forms |= projection.make_changes(step, &targets, scratch);
             }
-            has_new_forms |= projection.unshare_if_due(step - 1, &targets, scratch);
-            projection.make_assignments(step - 1, &targets, scratch);
-            if projection.synapses.is_empty() {
+            if projection.synapses.is_empty() || !projection.takes_spikes {
                 continue;
             }
             if let spikes @ 1.. = projection.due_modulations(sources, step) {
@@ -230,7 +247,10 @@ impl OrderedInput for StdpInput {
             }
             let last = projection.last_to_learn(step, sources);
             projection.steps_done = last - step;
-            agenda.add(nth, |spikes, notes| projection.find_spikes(sources, [step, last], spikes, notes));
+            agenda.add(nth, |spikes, notes| {
+                projection.find_spikes(sources, [step, last], spikes, notes);
+                projection.spike_probe.iter_mut().for_each(|probe| probe.note(spikes));
+            });
         }
         self.work_through_agenda(step, sources.open_tasks, agenda, scratch);
         for projection in
@@ -274,10 +294,35 @@ impl OrderedInput for StdpInput {
         self.pending.iter().filter(|it| !it.is_early).for_each(|pending| pending.preview(sums));
     }
 
+    fn step_pass(&self) -> Option<StepPass> {
+        self.step_pass
+    }
+
+    fn take_step_pass(&mut self, step: Step, read: &ReadVariable, scratch: &mut OrderedScratch) {
+        self.pass_before(step, read, scratch.stdp());
+    }
+
+    fn summed(&self, visit: &mut dyn FnMut(SummedInput)) {
+        self.visit_summed(visit);
+    }
+
+    fn value_sources(&self) -> Vec<(usize, Vec<NeuronId>)> {
+        self.sources_of_passes()
+    }
+
+    fn read_values_from(&mut self, values: &ValueHistories) {
+        self.connect_passes(values);
+    }
+
+    fn seed(&mut self, seeds: Seeds) {
+        self.seed_passes(seeds);
+    }
+
     fn clear(&mut self, network: &Network) {
         for projection in &mut self.projections {
             projection.assignments.all.clone_from(&network.projections[projection.index].assignments);
             (projection.steps_done, projection.synapses.fault, projection.synapses.invalid) = (0, None, None);
+            projection.rule.set_caught_up(0);
         }
         self.pending.iter_mut().for_each(PendingEvents::clear);
         self.behind = None;
@@ -296,11 +341,18 @@ impl OrderedInput for StdpInput {
         self.projections[nth].list(chosen, now, are_assigned, &self.targets.variables)
     }
 
-    fn follow(&mut self, step: Step, fired: &[Spike], read: &ReadVariable, scratch: &mut OrderedScratch) {
+    fn follow(
+        &mut self,
+        step: Step,
+        fired: &[Spike],
+        read: &ReadVariable,
+        decays: &[Option<StepDecay>],
+        scratch: &mut OrderedScratch,
+    ) {
         let (TargetHistory { archives, decay, variables }, scratch) = (&mut *self.targets, scratch.stdp());
         scratch.places.clear();
         scratch.places.extend(fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize));
-        variables.follow(step, read, &mut scratch.places, &mut |place, name| {
+        variables.follow(step, read, decays, &mut scratch.places, &mut |place, name| {
             self.projections.iter_mut().for_each(|it| it.synapses.note_invalid_target(step, place, name));
         });
         for &place in &scratch.places {
@@ -315,6 +367,7 @@ impl OrderedInput for StdpInput {
         self.check_targets(step);
         self.behind = self.projections[0].is_up_to_date_when_read().then_some(step);
         self.catch_up_to_forget(step);
+        self.passes_after(step, read, scratch);
         for projection in &mut self.projections {
             if let (0, Some(rule)) =
                 (step, projection.rule.equations().filter(|it| it.pass(Event::Start).is_some()))
@@ -322,12 +375,17 @@ impl OrderedInput for StdpInput {
                 projection.synapses.check_stored(rule, 0..self.neurons.len(), |_| 0);
             }
             projection.sample(step, &self.targets.before(step + 1), scratch);
+            if projection.spike_probe.is_some() {
+                projection.sample_at_spikes(step, &self.targets.before(step + 1), scratch);
+            }
         }
     }
 
     fn forget(&mut self, step: Step, traces: &SourceTraces) {
         if let Rule::Traces(_) = self.projections[0].rule {
             self.sweep(step, traces);
+        } else if let Some(pairing_steps) = self.pairing_steps {
+            self.sweep_events(step, pairing_steps, traces);
         }
     }
 
@@ -344,9 +402,9 @@ impl OrderedInput for StdpInput {
         self.projections.iter_mut().for_each(|projection| projection.synapses.table.free_saved());
     }
 
-    fn save(&mut self, neurons: &Range<NeuronId>) -> Vec<StateColumn> {
+    fn save(&mut self, neurons: &Range<NeuronId>, threads: Threads) -> Vec<StateColumn> {
         self.catch_up();
-        self.columns(self.projections[0].synapses.table.places_of(neurons))
+        self.columns(self.projections[0].synapses.table.places_of(neurons), threads)
     }
 
     fn state_bytes(&self, neurons: &Range<NeuronId>) -> usize {
@@ -365,6 +423,9 @@ impl OrderedInput for StdpInput {
         let probes = self.projections.iter_mut().flat_map(|projection| &mut projection.probes);
         let filled = probes.filter(|probe| !probe.samples.is_empty());
         filled.for_each(|probe| samples[probe.number].append(&mut std::mem::take(&mut probe.samples)));
+        for probe in self.projections.iter_mut().flat_map(|projection| &mut projection.spike_probe) {
+            samples[probe.number].append(&mut std::mem::take(&mut probe.samples));
+        }
     }
 
     fn settle(&mut self, now: Step) {

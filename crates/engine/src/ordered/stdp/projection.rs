@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use ranvier_model::{ModelError, Receptor, StdpRule, Step};
+use ranvier_model::{ModelError, Receptor, Spike, StdpRule, Step};
 use ranvier_wiring::Listing;
 
 use super::assigning::WeightAssignments;
 use super::batch::{PassOn, RowScratch, Targets};
 use super::equations::{EquationBatch, EquationRule, Event};
+use super::passes::{ProjectionPasses, SweepScratch};
 use super::presynaptic::{PresynapticSpike, SourceTraces};
 use super::recording::WeightProbe;
+use super::spike_probe::SpikeProbe;
 use super::synapses::{PlasticSynapses, stdp_of};
 use super::traces::{TraceBatch, TraceRule};
 use crate::ordered::RecentSpikes;
@@ -25,6 +27,7 @@ pub struct StdpScratch {
     /// What each kind of rule adds to a batch.
     pub traces: TraceBatch,
     pub equations: EquationBatch,
+    pub sweeps: SweepScratch,
     /// The places of the targets that have an event in a step.
     pub places: Vec<usize>,
 }
@@ -38,6 +41,10 @@ pub struct PlasticProjection {
     /// Its index in the network, and that of its sources' population.
     pub index: usize,
     pub source: usize,
+    /// If not, the engine may have no history of those spikes.
+    pub takes_spikes: bool,
+    /// The slots of the payloads that its `on_pre` reads.
+    carried_slots: Vec<u32>,
     pub receptor: Receptor,
     pub rule: Rule,
     pub synapses: PlasticSynapses,
@@ -45,6 +52,7 @@ pub struct PlasticProjection {
     pub mean_row: f64,
     pub assignments: WeightAssignments,
     pub probes: Vec<WeightProbe>,
+    pub spike_probe: Option<Box<SpikeProbe>>,
     /// For so many of the coming steps, the spikes have been taken through the synapses already.
     pub steps_done: Step,
     /// The engine's tables of sources, and the last step whose spikes have been taken. That is the greatest of all steps from a load
@@ -53,6 +61,7 @@ pub struct PlasticProjection {
     pub taken_through: Step,
     /// The length of its [intervals](super::intervals), if it has any.
     pub deliver_steps: Option<Step>,
+    pub passes: Option<Box<ProjectionPasses>>,
 }
 
 impl Rule {
@@ -75,7 +84,7 @@ impl PlasticProjection {
     pub fn new(listing: &Listing) -> Result<Self, ModelError> {
         let (network, stdp) = (listing.network, stdp_of(listing));
         let projection = &network.projections[listing.index];
-        let (rule, synapses) = match &stdp.rule {
+        let (rule, mut synapses) = match &stdp.rule {
             StdpRule::Traces(rule) => {
                 let synapses = PlasticSynapses::new(listing, 1)?;
                 (Rule::Traces(TraceRule::new(rule, stdp.is_learning, &synapses, network.dt_ms)), synapses)
@@ -85,24 +94,34 @@ impl PlasticProjection {
                 (Rule::Equations(rule.into()), synapses)
             }
         };
-        let records = network.weight_records().filter(|&(index, ..)| index == listing.index);
-        let probes = records.filter_map(|(_, record, number)| {
+        if projection.has_frequent_passes(network.dt_ms) {
+            // The pass of a built-in rule draws nothing, and its synapses do not catch up.
+            synapses.table.order_by_target(rule.equations().is_some());
+        }
+        let records = || network.weight_records().filter(|&(index, ..)| index == listing.index);
+        let probes = records().filter(|it| !it.1.is_at_spikes).filter_map(|(_, record, number)| {
             WeightProbe::new(network, projection, record, number, &synapses.table)
         });
         Ok(Self {
             index: listing.index,
             source: projection.source,
+            takes_spikes: !projection.ignores_spikes(),
+            carried_slots: projection.carried_slots.clone(),
             receptor: match stdp.passed_bounds() {
                 (least, greatest) if least < 0.0 && greatest > 0.0 => projection.receptor,
                 (least, _) => Receptor::Index(projection.receptor.index(least < 0.0)),
             },
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
+            spike_probe: records()
+                .find(|it| it.1.is_at_spikes)
+                .map(|(_, record, number)| SpikeProbe::new(network, projection, record, number).into()),
             mean_row: synapses.len() as f64 / network.populations[projection.source].neurons.len() as f64,
             steps_done: 0,
             sources: Arc::default(),
             taken_through: Step::MAX,
             deliver_steps: stdp.deliver_steps,
+            passes: ProjectionPasses::new(listing),
             rule,
             synapses,
         })
@@ -113,9 +132,22 @@ impl PlasticProjection {
         (pending.receptor, pending.is_early) == (self.receptor, self.synapses.are_undelayed())
     }
 
+    /// Does what comes before all events of a `step`: a switch of learning, a new form, and assignments. Says whether it has a new form.
+    #[inline]
+    pub fn make_changes(&mut self, step: Step, targets: &Targets, scratch: &mut StdpScratch) -> bool {
+        self.taken_through = (step - 1).saturating_sub(self.synapses.lookahead);
+        if let Rule::Equations(rule) = &mut self.rule {
+            self.synapses.switch_learning(rule, step - 1, 0..self.synapses.len());
+            rule.end_switch();
+        }
+        let has_new_form = self.unshare_if_due(step - 1, targets, scratch);
+        self.make_assignments(step - 1, targets, scratch);
+        has_new_form
+    }
+
     /// The last step whose spikes can go through the synapses before the block takes the `coming` one.
     pub fn last_to_learn(&self, coming: Step, sources: &RecentSpikes) -> Step {
-        if self.deliver_steps.is_some() {
+        if self.deliver_steps.is_some() || self.spike_probe.is_some() {
             return coming;
         }
         // A presynaptic spike needs the targets' spikes until a delay before it.
@@ -125,12 +157,14 @@ impl PlasticProjection {
         // Whoever reads or sets the weights after a step must find just that step's spikes done.
         let looked_at =
             self.probes.iter().map(|probe| probe.next(coming)).fold(self.assignments.next(coming), Step::min);
+        let looked_at = self.passes.as_ref().map_or(looked_at, |it| it.last_to_learn(coming).min(looked_at));
         let known = sources.history(self.source).complete().saturating_add(self.synapses.lookahead);
         let last = coming.saturating_add(ahead).min(known).min(sources.until).min(looked_at).max(coming);
         self.rule.equations().map_or(last, |rule| rule.last_unmodulated(sources, [coming, last]))
     }
 
     /// Finds the `spikes` that the synapses take before the steps from the `first` through the `last`, and their `notes`.
+    /// After the notes of all come the variables that each spike carries.
     pub fn find_spikes(
         &mut self,
         sources: &RecentSpikes,
@@ -142,6 +176,12 @@ impl PlasticProjection {
         spikes.clear();
         notes.clear();
         sources.traces.of(self.index).spikes(sources.history(self.source), after..through, spikes, notes);
+        if !self.carried_slots.is_empty() && !spikes.is_empty() {
+            let payloads = sources.history(self.source).payloads.read();
+            for spike in spikes.iter().map(|it| Spike { step: it.step, neuron: it.source }) {
+                notes.extend(self.carried_slots.iter().map(|&slot| payloads.factor(spike, slot)));
+            }
+        }
         self.taken_through = through;
     }
 

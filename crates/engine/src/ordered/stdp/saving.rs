@@ -15,15 +15,23 @@ use super::synapses::WEIGHT;
 use super::target_variables::TargetVariables;
 use super::{SourceTraces, StdpInput};
 use crate::columns::{ColumnNames, list_column, missing, projection_of, read_lists, read_values};
+use crate::thread_pool::Threads;
 use crate::{BuildError, StateError};
 
 const WEIGHTS: &str = "weights";
 /// The columns that only a projection in the shared form has: the [clock](super::equations::EquationRule::caught_up) with which the
 /// synapses of each target have caught up, and the notes of the variables that each target holds.
+///
+/// A block has one such clock, which means nothing if the block has no synapses. So the state of a neuron without any never depends
+/// on it: the neuron saves 0 and all its notes, and no load reads its clock.
 const CAUGHT_UP: &str = "caught_up";
 const TARGET_NOTES: &str = "target_notes";
 /// The columns for the fields of the targets' spikes.
 const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
+/// Copying so many values takes longer than waking a thread.
+const VALUES_FOR_A_THREAD: usize = 1 << 16;
+/// Each thread searches all rows for its part. So many are quicker than a disk.
+const MOST_COPYING_THREADS: usize = 4;
 /// What a checkpoint takes for a spike with its traces.
 pub const SPIKE_BYTES: usize = 20;
 
@@ -56,7 +64,7 @@ impl StdpInput {
             + self.pending.iter().map(|pending| pending.saved_bytes(share)).sum::<usize>()
     }
 
-    pub(super) fn columns(&mut self, places: Range<usize>) -> Vec<StateColumn> {
+    pub(super) fn columns(&mut self, places: Range<usize>, threads: Threads) -> Vec<StateColumn> {
         let names = ARCHIVES.map(|name| format!("{}{name}", self.prefix));
         let archives = || self.targets.archives.all[places.clone()].iter().map(|spikes| &spikes[1..]);
         let mut columns = vec![
@@ -72,8 +80,11 @@ impl StdpInput {
                     rule.learning.as_ref().map(|it| it.setting_column(projection.index, places.len())),
                 );
                 if let Some(form) = rule.shared_form().filter(|_| rule.is_shared) {
-                    let clock_of =
-                        |place| invalid.filter(|it| it.0 == place).map_or(rule.caught_up, |it| it.1);
+                    let clock_of = |place| match invalid {
+                        Some((at, clock)) if at == place => clock,
+                        _ if synapses.table.has_any_onto(place) => rule.caught_up,
+                        _ => 0,
+                    };
                     let clocks =
                         Vec::from_iter(places.clone().flat_map(|place| clock_of(place).to_le_bytes()));
                     columns.push(StateColumn::of_values(&names.of(CAUGHT_UP), ElementType::U32, clocks));
@@ -82,16 +93,18 @@ impl StdpInput {
                         .caught_up
                         .saturating_add_signed(synapses.post_advance)
                         .saturating_sub(synapses.axonal_steps + synapses.table.least_delay);
-                    let through = if form.ignores_delays || rule.is_lazy { Step::MAX } else { arrived };
+                    let saves_all = form.ignores_delays || rule.is_lazy;
+                    let through = |place| {
+                        if saves_all || !synapses.table.has_any_onto(place) { Step::MAX } else { arrived }
+                    };
                     let shared = &self.targets.variables.shared[rule.of_targets];
-                    columns.push(shared.save(&names.of(TARGET_NOTES), places.clone(), through.into()));
+                    columns.push(shared.save(&names.of(TARGET_NOTES), places.clone(), through));
                 }
             }
             for (number, name) in projection.saved_names() {
-                let table = &mut projection.synapses.table;
-                columns.push(
-                    table.save(&name, places.clone(), |records, synapse| records.value(synapse, number)),
-                );
+                columns.push(projection.synapses.table.save_with(&name, places.clone(), |table, saved| {
+                    copy_values(table, number, places.clone(), saved, threads)
+                }));
             }
         }
         columns.extend(self.targets.variables.save(&self.prefix, places.clone()));
@@ -130,6 +143,25 @@ impl StdpInput {
     }
 }
 
+/// Fills the `saved` lists of some `places` with their synapses' values with this `number`. Each of some `threads` takes a range of the places.
+fn copy_values(
+    table: &SynapseTable,
+    number: usize,
+    places: Range<usize>,
+    mut saved: &mut [[u8; 8]],
+    threads: Threads,
+) {
+    let count = threads.count.min(saved.len() / VALUES_FOR_A_THREAD).clamp(1, MOST_COPYING_THREADS);
+    let edge = |nth: usize| places.start + places.len() * nth / count;
+    let parts = (0..count).map(|nth| {
+        let own = edge(nth)..edge(nth + 1);
+        (saved.split_off_mut(..table.count_onto(&own)).expect("the parts make up the whole"), own)
+    });
+    threads.pool.map(count, parts.collect(), |(saved, places)| {
+        table.copy_saved(places, saved, |records, synapse| records.value(synapse, number))
+    });
+}
+
 impl PlasticProjection {
     /// The number and the column's name of each of its values that is state.
     fn saved_names(&self) -> Vec<(usize, String)> {
@@ -143,15 +175,14 @@ impl PlasticProjection {
         let (names, places, mut clocks) =
             (ColumnNames(self.index), self.synapses.table.places_of(&states.neurons), Vec::new());
         self.taken_through = Step::MAX;
+        self.passes.iter_mut().for_each(|it| it.caught_up = None);
         if let Rule::Equations(rule) = &mut self.rule {
             let is_shared = rule.shared_form().is_some() && states.column(&names.of(CAUGHT_UP)).is_some();
             rule.set_form(is_shared, &mut self.synapses);
             if is_shared {
                 clocks.extend(read_values(states, &names.of(CAUGHT_UP), u32::from_le_bytes)?);
-                // A block without synapses of this projection has taken none of its events.
-                if self.synapses.table.count_onto(&places) > 0 {
-                    rule.caught_up = clocks.iter().copied().max().unwrap_or(0);
-                }
+                let own = places.clone().zip(&clocks).filter(|it| self.synapses.table.has_any_onto(it.0));
+                rule.caught_up = own.map(|it| *it.1).fold(rule.caught_up, Step::max);
                 targets.shared[rule.of_targets].load(&names.of(TARGET_NOTES), places.start, states)?;
             }
         }

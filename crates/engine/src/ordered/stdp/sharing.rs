@@ -1,6 +1,8 @@
 //! What each synapse sees of the variables that its neurons hold, and the way from the shared [form](super::equations) of a
 //! projection to the full one.
 
+use std::ops::Range;
+
 use ranvier_equations::LANES;
 use ranvier_model::{Step, SynapseVariable};
 
@@ -31,7 +33,7 @@ impl PlasticProjection {
         let at = Some(self.synapses.clock_after(now)).filter(|_| !rule.is_lazy && !rule.has_clock());
         self.synapses.table.records.resize_values(numbers.end);
         for rows in in_groups(all_rows(&self.synapses.table)) {
-            let values = self.shared_values(&rows, at, targets.variables);
+            let values = self.shared_values(&rows, numbers.clone(), at, targets.variables);
             for (synapse, values) in rows.into_iter().flat_map(|it| it.1).zip(values.chunks(numbers.len())) {
                 numbers
                     .clone()
@@ -44,11 +46,12 @@ impl PlasticProjection {
         true
     }
 
-    /// What the synapses of some `rows` would hold in the full form: for each its clock, and then the variables of its source and of
-    /// its target. The clock is the step `at`, or else that of the synapse's last event.
+    /// What the synapses of some `rows` would hold in the full form: for each its values with some `numbers`. Those may be
+    /// its clock, the variables of its source and those of its target. The clock is the step `at`, or else that of the synapse's last event.
     pub(super) fn shared_values(
         &self,
         rows: &[Row],
+        numbers: Range<usize>,
         at: Option<Step>,
         targets: &TargetVariables,
     ) -> Vec<f64> {
@@ -60,35 +63,50 @@ impl PlasticProjection {
         self.last_spikes(rows, &mut spikes, &mut notes);
         // An event that a synapse sees at once comes after its source's spike of that step, and so half a step later.
         let late = if synapses.sees_target_at_once { 0.5 } else { 0.0 };
-        let lanes = Vec::from_iter(
-            rows.iter().enumerate().flat_map(|(nth, row)| row.1.clone().map(move |it| (nth, it))),
-        );
-        for lanes in lanes.chunks(LANES) {
+        let [needs_source, needs_target] = [&rule.numbers.source, &rule.numbers.target]
+            .map(|it| it.start < numbers.end && numbers.start < it.end);
+        let mut lanes = Vec::with_capacity(rows.iter().map(|row| row.1.len()).sum());
+        rows.iter().enumerate().for_each(|(nth, row)| lanes.extend(row.1.clone().map(|it| (nth, it))));
+        all.resize(lanes.len() * numbers.len(), 0.0);
+        for (lanes, all) in lanes.chunks(LANES).zip(all.chunks_mut(LANES * numbers.len())) {
             for (lane, &(row, synapse)) in lanes.iter().enumerate() {
                 let of_source = f64::from(spikes[row].previous_arrival(synapses.axonal_steps));
-                let delay = f64::from(synapses.table.delay_steps(synapse) - synapses.axonal_steps);
-                let own = at
-                    .map(f64::from)
-                    .or(rule.has_clock().then(|| synapses.table.records.value(synapse, rule.numbers.clock)));
-                let seen = own.unwrap_or(of_source.max(rule.caught_up.into()));
-                let note = shared.last_through(synapses.table.place(synapse), seen - delay - late);
-                let arrival = note[SharedByTargets::STEP] + delay;
-                let clock = own.unwrap_or(of_source.max(arrival + late));
-                (of_sources.clocks.0[lane], of_sources.steps.0[lane]) = (of_source, clock);
-                (of_targets.clocks.0[lane], of_targets.steps.0[lane]) = (arrival.max(0.0), clock);
+                let mut clock = at
+                    // The pass before a step may have shown it the events that come half a step later.
+                    .map(|at| f64::from(at).max(f64::from(rule.caught_up) - late))
+                    .or_else(|| {
+                        rule.has_clock().then(|| synapses.table.records.value(synapse, rule.numbers.clock))
+                    });
+                if needs_target || clock.is_none() {
+                    let delay = f64::from(synapses.table.delay_steps(synapse) - synapses.axonal_steps);
+                    let seen = clock.unwrap_or(of_source.max(rule.caught_up.into()));
+                    let note = shared.last_through(synapses.table.place(synapse), seen - delay - late);
+                    let arrival = note[SharedByTargets::STEP] + delay;
+                    of_targets.clocks.0[lane] = arrival.max(0.0);
+                    of_targets.steps.0[lane] = *clock.get_or_insert(of_source.max(arrival + late));
+                    of_targets
+                        .values
+                        .iter_mut()
+                        .enumerate()
+                        .for_each(|(nth, values)| values.0[lane] = note[shared.left(nth)]);
+                }
+                (of_sources.clocks.0[lane], of_sources.steps.0[lane]) =
+                    (of_source, clock.expect("it has been found"));
                 let left = &notes[row * SourceVariables::NOTES * len..];
                 of_sources.values.iter_mut().zip(left).for_each(|(values, &left)| values.0[lane] = left);
-                of_targets
-                    .values
-                    .iter_mut()
-                    .enumerate()
-                    .for_each(|(nth, values)| values.0[lane] = note[shared.left(nth)]);
             }
-            of_sources.advance(lanes.len());
-            of_targets.advance(lanes.len());
-            let columns =
-                || [&of_sources.steps].into_iter().chain(&of_sources.values).chain(&of_targets.values);
-            all.extend((0..lanes.len()).flat_map(|lane| columns().map(move |it| it.0[lane])));
+            if needs_source {
+                of_sources.advance(lanes.len());
+            }
+            if needs_target {
+                of_targets.advance(lanes.len());
+            }
+            let columns = [&of_sources.steps].into_iter().chain(&of_sources.values).chain(&of_targets.values);
+            for (nth, column) in
+                columns.skip(numbers.start - rule.numbers.clock).take(numbers.len()).enumerate()
+            {
+                all.chunks_exact_mut(numbers.len()).zip(&column.0).for_each(|(own, &value)| own[nth] = value);
+            }
         }
         all
     }

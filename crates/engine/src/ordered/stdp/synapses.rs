@@ -25,6 +25,8 @@ pub struct PlasticSynapses {
     /// A spike of the source finds its target's spikes through its own step, less the synapse's delay, plus so many steps.
     /// That is -1 for a delay of 0.
     pub post_advance: i32,
+    /// Whether their targets take what they pass on.
+    pub passes_on: bool,
     pub counts_a_weight: f64,
     pub passed_bounds: (f64, f64),
     pub table: SynapseTable,
@@ -55,12 +57,13 @@ impl PlasticSynapses {
             stdp.weight_bounds()
         };
         let table = SynapseTable::new(listing, values, bounds)?;
-        let sees_target_at_once = stdp.axonal_steps == table.least_delay;
+        let delays = network.spike_delay_steps(projection);
+        let sees_target_at_once = stdp.axonal_steps == *delays.start();
         Ok(Self {
             level: listing.level,
             number: projection.number,
             lookahead: network.steps_to_sums(projection),
-            longest_delay: *network.delay_steps(projection).end(),
+            longest_delay: *delays.end(),
             input_lag: if network.has_zero_delays(projection) {
                 1
             } else {
@@ -69,6 +72,7 @@ impl PlasticSynapses {
             axonal_steps: stdp.axonal_steps,
             sees_target_at_once,
             post_advance: 2 * stdp.axonal_steps.cast_signed() - i32::from(sees_target_at_once),
+            passes_on: projection.passes_on(),
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),
             table,

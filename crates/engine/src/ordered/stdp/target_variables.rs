@@ -3,20 +3,19 @@
 
 use std::ops::Range;
 
-use ranvier_equations::{LANES, OF_TARGET, Register};
+use fearless_simd::Simd;
+use ranvier_equations::{LANES, OF_TARGET, Register, StepDecay};
 use ranvier_model::{ElementType, Network, NeuronStates, Projection, StateColumn, Step};
-use ranvier_simd::hints;
 use ranvier_wiring::Listing;
 
 use super::event_values::EventValues;
-use super::pairing::place_and_slot;
 use super::program::BoundProgram;
+use super::recent_values::{Ages, RecentValues};
+use super::rows::Column;
+use super::series;
 use super::shared::SharedByTargets;
 use crate::StateError;
 use crate::columns::{list_column, missing, read_lists};
-
-/// So many neurons' last steps are saved side by side.
-const NEURONS_TOGETHER: usize = 32;
 
 /// Fills a column with one of the recordables of a block's neurons, from a place on that is a multiple of [`LANES`].
 pub type ReadVariable<'a> = dyn Fn(usize, usize, &mut [f64]) + 'a;
@@ -24,7 +23,7 @@ pub type ReadVariable<'a> = dyn Fn(usize, usize, &mut [f64]) + 'a;
 #[derive(Default)]
 pub struct TargetVariables {
     neurons: usize,
-    variables: Vec<RecentValues>,
+    variables: Vec<TargetVariable>,
     /// The variables as each event in the archives found them.
     pub carried: EventValues,
     /// One for each projection with a shared form, except where several can use the same.
@@ -35,16 +34,14 @@ pub struct TargetVariables {
     registers: Vec<Register>,
 }
 
-/// A ring buffer with a column for each step.
-struct RecentValues {
+struct TargetVariable {
     /// As the synapse model writes it.
     name: String,
     /// `None` if the synapse model itself keeps it.
     recordable: Option<usize>,
     delay_steps: Step,
-    /// If it is 1, only the present value is needed, and that is no state.
-    steps: Step,
-    values: Vec<f64>,
+    /// If they are of one step, only the present value is needed, and that is no state.
+    recent: RecentValues,
 }
 
 impl TargetVariables {
@@ -59,14 +56,11 @@ impl TargetVariables {
                 let is_kept = projections().any(|it| Self::keeps_steps(network, it, nth));
                 let reach = projections().map(|it| Self::reach(network, it)).max().filter(|_| is_kept);
                 let steps = reach.map_or(1, |reach| reach + variable.delay_steps);
-                let mut values = hints::with_huge_pages(neurons * steps as usize);
-                values.resize(neurons * steps as usize, 0.0);
-                RecentValues {
+                TargetVariable {
                     name: format!("{}{OF_TARGET}", variable.name),
                     recordable: recordables.iter().position(|it| it.0 == variable.name),
                     delay_steps: variable.delay_steps,
-                    steps,
-                    values,
+                    recent: RecentValues::new(neurons, steps),
                 }
             }));
         Self {
@@ -118,61 +112,75 @@ impl TargetVariables {
     /// Fills `values` with what the synapses with some `words` see of a `variable` of their targets, together with the spikes of some
     /// `steps`. The targets have taken the step `now`. Before time 0 the variable was as it began.
     #[inline(always)]
-    pub fn at_steps(
+    pub fn at_steps<S: Simd>(
         &self,
+        simd: S,
         variable: usize,
         now: Step,
-        (steps, words): (&[Step], &[u32]),
-        values: &mut [f64],
+        seen: (&[Step], &[u32]),
+        columns: (&mut Column<f64>, &mut Ages),
     ) {
-        let &RecentValues { delay_steps, steps: len, values: ref ring, .. } = &self.variables[variable];
-        // A division for each synapse would cost more than all else.
-        let (lap, neurons, indices) =
-            (now - now % len, self.neurons as u32, bytemuck::cast_slice_mut(&mut values[..steps.len()]));
-        for ((index, &step), &word) in indices.iter_mut().zip(steps).zip(words) {
-            let since_lap = step.saturating_sub(delay_steps).wrapping_sub(lap);
-            *index = u64::from(since_lap.min(since_lap.wrapping_add(len))) * u64::from(neurons)
-                + place_and_slot(word).0 as u64;
-        }
-        look_up(ring, indices);
+        let TargetVariable { delay_steps, recent, .. } = &self.variables[variable];
+        recent.look_up(simd, [now, *delay_steps], seen, columns);
     }
 
-    /// Takes in the variables after a `step`. If a condition decides which neurons have an event, it replaces those `places`.
+    /// Gives the `values` that a pass sees of a `variable` of all neurons, after the step `now`.
+    pub fn read_present(&self, variable: usize, now: Step, read: &ReadVariable, values: &mut [f64]) {
+        match &self.variables[variable] {
+            &TargetVariable { recordable: Some(recordable), delay_steps: 0, .. } => {
+                read(recordable, 0, values)
+            }
+            kept => kept.recent.read(now.saturating_sub(kept.delay_steps), values),
+        }
+    }
+
+    /// Takes in the variables after a `step`, in which some recordables have only taken their `decays`, but for the neurons at some
+    /// `places`, which have fired. If a condition decides which neurons have an event, it replaces those `places`.
     /// It calls `on_nan` with the place of a neuron and the name of what has become NaN for it.
     pub fn follow(
         &mut self,
         step: Step,
         read: &ReadVariable,
+        decays: &[Option<StepDecay>],
         places: &mut Vec<usize>,
         on_nan: &mut dyn FnMut(usize, &str),
     ) {
         let Self { neurons, variables, carried, update, condition, registers, .. } = self;
-        for variable in variables.iter_mut() {
-            let [last, now] =
-                [step.saturating_sub(1), step].map(|step| (step % variable.steps) as usize * *neurons);
-            match variable.recordable {
+        let are_all_read = update.is_some() || condition.is_some();
+        for TargetVariable { recordable, recent, .. } in variables.iter_mut() {
+            let Some(recordable) = *recordable else {
+                recent.add_repeat(step);
+                continue;
+            };
+            let decay = decays.get(recordable).copied().flatten().filter(|_| !are_all_read);
+            let value_of = |place: usize| {
+                let mut values = [0.0; LANES];
+                read(recordable, place / LANES * LANES, &mut values[..=place % LANES]);
+                values[place % LANES]
+            };
+            if recent.steps() == 1 && !are_all_read {
                 // Only events carry it.
-                Some(recordable) if variable.steps == 1 && update.is_none() && condition.is_none() => {
-                    for first in places.iter().map(|place| place / LANES * LANES) {
-                        read(recordable, first, &mut variable.values[first..(first + LANES).min(*neurons)]);
-                    }
-                }
-                Some(recordable) => read(recordable, 0, &mut variable.values[now..][..*neurons]),
-                None => variable.values.copy_within(last..last + *neurons, now),
+                let values = recent.add_copy(step);
+                places.iter().for_each(|&place| values[place] = value_of(place));
+            } else if decay.is_some_and(|decay| recent.try_add_decay(step, decay)) {
+                places.iter().for_each(|&place| recent.jump(step, place, value_of(place)));
+                let sampled = step as usize % *neurons;
+                debug_assert_eq!(recent.value(step, sampled).to_bits(), value_of(sampled).to_bits());
+            } else {
+                read(recordable, 0, recent.add_copy(step));
             }
         }
         if condition.is_some() {
             places.clear();
         }
-        for first in
-            (0..*neurons).step_by(LANES).take_while(|_| step > 0 && (update.is_some() || condition.is_some()))
-        {
+        for first in (0..*neurons).step_by(LANES).take_while(|_| step > 0 && are_all_read) {
             let len = LANES.min(*neurons - first);
             for program in update.iter().chain(&*condition) {
                 program.make_room(registers);
                 for &(register, variable) in &program.of_target {
-                    registers[register].0[..len]
-                        .copy_from_slice(&variables[variable].column(step, *neurons)[first..][..len]);
+                    let TargetVariable { delay_steps, recent, .. } = &variables[variable];
+                    let values = recent.column(step.saturating_sub(*delay_steps));
+                    registers[register].0[..len].copy_from_slice(&values[first..][..len]);
                 }
                 program.event_step.into_iter().for_each(|register| registers[register].0.fill(step.into()));
                 program.run(registers, len);
@@ -190,18 +198,18 @@ impl TargetVariables {
                     continue;
                 }
                 for &(register, variable) in &program.of_target {
-                    if let RecentValues { recordable: None, name, steps, values, .. } =
-                        &mut variables[variable]
-                    {
+                    if let TargetVariable { recordable: None, name, recent, .. } = &mut variables[variable] {
                         check(register, name);
-                        values[(step % *steps) as usize * *neurons + first..][..len]
+                        recent.column_mut(step)[first..][..len]
                             .copy_from_slice(&registers[register].0[..len]);
                     }
                 }
             }
         }
         for &place in places.iter().filter(|_| !variables.is_empty()) {
-            carried.push(place, &Vec::from_iter(variables.iter().map(|it| it.column(step, *neurons)[place])));
+            let values =
+                variables.iter().map(|it| it.recent.value(step.saturating_sub(it.delay_steps), place));
+            carried.push(place, values);
         }
     }
 
@@ -218,6 +226,16 @@ impl TargetVariables {
         shared.chain([&mut self.carried]).filter(|it| it.width > 0).for_each(|it| it.forget(place, events));
     }
 
+    /// Keeps only what those events of a neuron carried whose index in its archive `is_kept`.
+    pub fn retain(&mut self, place: usize, is_kept: impl Fn(usize) -> bool) {
+        // The notes have one for the archive's sentinel.
+        let shared = self.shared.iter_mut().filter(|it| it.is_used).map(|it| (&mut it.notes, 0));
+        for (values, first) in shared.chain([(&mut self.carried, 1)]).filter(|it| it.0.width > 0) {
+            let kept = (first..).zip(values.of(place).chunks(values.width)).filter(|it| is_kept(it.0));
+            values.replace(place, kept.flat_map(|it| it.1).copied().collect());
+        }
+    }
+
     /// How many numbers a checkpoint has of them, for some `places`.
     pub fn saved_len(&self, places: &Range<usize>) -> usize {
         let events = self.shared.iter().filter(|it| it.is_used).map(|it| &it.notes).chain([&self.carried]);
@@ -225,34 +243,20 @@ impl TargetVariables {
             .filter(|it| it.width > 0)
             .flat_map(|it| places.clone().map(|place| 1 + it.of(place).len()));
         events.sum::<usize>()
-            + places.len() * self.rings().map(|(_, it)| 1 + it.steps as usize).sum::<usize>()
+            + places.len() * self.rings().map(|(_, it)| 1 + it.steps() as usize).sum::<usize>()
     }
 
     /// The variables whose last steps are kept, with their indices.
     fn rings(&self) -> impl Iterator<Item = (usize, &RecentValues)> {
-        self.variables.iter().enumerate().filter(|it| it.1.steps > 1)
+        self.variables.iter().map(|it| &it.recent).enumerate().filter(|it| it.1.steps() > 1)
     }
 
     /// The columns for the neurons' own variables. Their names begin with the `prefix`.
     pub fn save(&self, prefix: &str, places: Range<usize>) -> Vec<StateColumn> {
         let recent = self.rings().map(|(nth, it)| {
-            let (steps, mut bytes) =
-                (it.steps as usize, vec![0; places.len() * it.steps as usize * size_of::<f64>()]);
-            // A few neurons at a time, so that each cache line of the ring is fetched once.
-            for (first, lists) in places
-                .clone()
-                .step_by(NEURONS_TOGETHER)
-                .zip(bytes.as_chunks_mut().0.chunks_mut(NEURONS_TOGETHER * steps))
-            {
-                for (step, column) in it.values.chunks(self.neurons).enumerate() {
-                    lists
-                        .chunks_mut(steps)
-                        .zip(&column[first..])
-                        .for_each(|(list, value)| list[step] = value.to_le_bytes());
-                }
-            }
-            let lengths = places.clone().map(|_| it.steps);
-            StateColumn::of_lists(&format!("{prefix}recent.{nth}"), ElementType::F64, lengths, bytes)
+            let (mut lengths, mut bytes) = (Vec::new(), Vec::new());
+            it.visit_lists(places.clone(), |list| lengths.push(series::pack(list, &mut bytes) as u32));
+            StateColumn::of_lists(&format!("{prefix}recent_packed.{nth}"), ElementType::U64, lengths, bytes)
         });
         let carried = (!self.variables.is_empty()).then(|| {
             let lists = places.clone().map(|place| self.carried.of(place));
@@ -263,17 +267,16 @@ impl TargetVariables {
 
     /// Takes over the `states`, whose first neuron has the place `first`.
     pub fn load(&mut self, prefix: &str, first: usize, states: &NeuronStates) -> Result<(), StateError> {
-        for (nth, variable) in self.variables.iter_mut().enumerate().filter(|it| it.1.steps > 1) {
-            let name = format!("{prefix}recent.{nth}");
-            for (place, list) in (first..).zip(read_lists(states, &name, f64::from_le_bytes)?) {
-                if list.len() != variable.steps as usize {
-                    return Err(missing(states, &name));
-                }
-                variable.values[place..]
-                    .iter_mut()
-                    .step_by(self.neurons)
-                    .zip(list)
-                    .for_each(|(own, value)| *own = value);
+        let rings = self.variables.iter_mut().map(|it| &mut it.recent).enumerate();
+        for (nth, recent) in rings.filter(|it| it.1.steps() > 1) {
+            // Before format 6 no list was packed.
+            let old_name = format!("{prefix}recent.{nth}");
+            let is_old = states.column(&old_name).is_some();
+            let name = if is_old { old_name } else { format!("{prefix}recent_packed.{nth}") };
+            let (steps, mut set) = (recent.steps() as usize, recent.loader());
+            for (place, words) in (first..).zip(read_lists(states, &name, std::convert::identity)?) {
+                let list = series::unpack(&words, steps).filter(|_| !is_old || words.len() == steps);
+                set(place, &list.ok_or_else(|| missing(states, &name))?);
             }
         }
         if !self.variables.is_empty() {
@@ -281,19 +284,5 @@ impl TargetVariables {
             (first..).zip(lists).for_each(|(place, list)| self.carried.replace(place, list));
         }
         Ok(())
-    }
-}
-
-/// Replaces each of some `indices` by the bits of that item of a `ring`. Nearly each misses the cache, and the shorter this loop is,
-/// the more of those misses are under way at once.
-#[inline(never)]
-fn look_up(ring: &[f64], indices: &mut [u64]) {
-    indices.iter_mut().for_each(|index| *index = ring[*index as usize].to_bits());
-}
-
-impl RecentValues {
-    #[inline]
-    fn column(&self, step: Step, neurons: usize) -> &[f64] {
-        &self.values[(step.saturating_sub(self.delay_steps) % self.steps) as usize * neurons..][..neurons]
     }
 }

@@ -169,7 +169,9 @@ impl PlasticSynapses {
             if rule.kernels.is_some() {
                 self.write_values(&batch.slots, WEIGHT, &batch.weights);
             }
-            self.pass_on(batch, targets.coming, pass_on);
+            if self.passes_on {
+                self.pass_on(batch, targets.coming, pass_on);
+            }
         }
     }
 
@@ -183,7 +185,7 @@ impl PlasticSynapses {
         spikes: &[PresynapticSpike],
     ) {
         batch.slots.take(parts);
-        dispatch!(self.level, simd => match batch.slots.has_long_parts() {
+        dispatch!(self.level, simd => match self.moves_whole_parts(&batch.slots) {
             true => self.fill_slots::<_, u32x16<_>, false>(simd, rule, batch, own, spikes),
             false => self.fill_slots::<_, u32x8<_>, true>(simd, rule, batch, own, spikes),
         });

@@ -24,15 +24,16 @@ impl PlasticProjection {
     ) -> Vec<f64> {
         let (records, at) = (&self.synapses.table.records, self.synapses.clock_after(now));
         let (SynapseVariable::Other(nth), Some(rule)) = (variable, self.rule.equations()) else {
-            return rows.flat_map(|it| it.1).map(|synapse| records.value(synapse, WEIGHT)).collect();
+            let mut weights = Vec::new();
+            rows.for_each(|row| weights.extend(row.1.map(|synapse| records.value(synapse, WEIGHT))));
+            return weights;
         };
         let (wanted, idle, mut values) =
             (rule.numbers.of_variables[nth], rule.idle_since_last_event(), Vec::new());
         if wanted >= rule.values() {
-            let numbers = rule.numbers.clock..rule.numbers.target.end;
             for rows in in_groups(rows) {
-                let all = self.shared_values(&rows, Some(at).filter(|_| !rule.is_lazy), targets);
-                values.extend(all.chunks(numbers.len()).map(|it| it[wanted - numbers.start]));
+                let at = Some(at).filter(|_| !rule.is_lazy);
+                values.append(&mut self.shared_values(&rows, wanted..wanted + 1, at, targets));
             }
         } else if let Some(&(result, _)) = idle.changed.iter().find(|it| it.1 == wanted && !rule.is_lazy) {
             let mut registers = Vec::new();
@@ -150,26 +151,60 @@ impl PlasticProjection {
         }
         let mut probes = std::mem::take(&mut self.probes);
         for probe in probes.iter_mut().filter(|probe| probe.next(step) == step) {
-            let catches_up = self.is_up_to_date_when_read();
+            let catches_up = self.catches_up_to_show(probe.variable);
             let has_all = probe.len == self.synapses.len();
             if catches_up && has_all {
                 self.visit(Event::Read, step, None, targets, scratch);
             }
-            let has_clock = self.rule.equations().is_some_and(|rule| rule.has_clock());
             let mut sample = probe.begin_sample();
             for rows in &probe.groups {
-                let mut read = |this: &mut Self| {
-                    if catches_up && !has_all {
-                        this.visit(Event::Read, step, Some(rows), targets, scratch);
-                    }
-                    this.values(probe.variable, step, rows.iter().cloned(), targets.variables)
+                let values = match has_all {
+                    true => self.values(probe.variable, step, rows.iter().cloned(), targets.variables),
+                    false => self.present_values(probe.variable, step, rows, targets, scratch),
                 };
-                let values =
-                    if catches_up && !has_all && !has_clock { self.undoing(rows, read) } else { read(self) };
                 probe.add(&mut sample, &self.synapses.table, rows, &values);
             }
             probe.end_sample(step, sample);
         }
         self.probes = probes;
+    }
+
+    /// Takes the samples of the synapses that have taken a spike in this `step`.
+    pub(super) fn sample_at_spikes(&mut self, step: Step, targets: &Targets, scratch: &mut StdpScratch) {
+        let Some(mut probe) = self.spike_probe.take() else { return };
+        let rows = probe.take_rows(&self.synapses.table);
+        if !rows.is_empty() {
+            let values = self.present_values(probe.variable, step, &rows, targets, scratch);
+            probe.keep(step, &self.synapses.table, &rows, &values);
+        }
+        self.spike_probe = Some(probe);
+    }
+
+    /// Whether its synapses have to catch up before this `variable` is read.
+    fn catches_up_to_show(&self, variable: SynapseVariable) -> bool {
+        // What the neurons hold for synapses without a clock does not depend on how far those have caught up.
+        let is_held_by_neurons = matches!((variable, self.rule.equations()), (SynapseVariable::Other(nth), Some(rule))
+            if !rule.has_clock() && rule.numbers.of_variables[nth] >= rule.values());
+        self.is_up_to_date_when_read() && !is_held_by_neurons
+    }
+
+    /// As [`Self::values`], for `rows` that may have yet to catch up.
+    fn present_values(
+        &mut self,
+        variable: SynapseVariable,
+        now: Step,
+        rows: &[Row],
+        targets: &Targets,
+        scratch: &mut StdpScratch,
+    ) -> Vec<f64> {
+        let catches_up = self.catches_up_to_show(variable);
+        let has_clock = self.rule.equations().is_some_and(|rule| rule.has_clock());
+        let mut read = |this: &mut Self| {
+            if catches_up {
+                this.visit(Event::Read, now, Some(rows), targets, scratch);
+            }
+            this.values(variable, now, rows.iter().cloned(), targets.variables)
+        };
+        if catches_up && !has_clock { self.undoing(rows, read) } else { read(self) }
     }
 }

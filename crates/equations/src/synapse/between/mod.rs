@@ -19,7 +19,7 @@ use crate::machine::{Operation, Slot};
 use crate::system::StateVariable;
 
 const INSTEAD: &str =
-    "let on_pre and on_post make the change, with a post_event if the target's state decides when";
+    "give it the flag (clock-driven), or let on_pre and on_post make the change, which is far quicker";
 
 /// A factor times a function of the time.
 trait Term: Clone {
@@ -81,7 +81,7 @@ pub fn solve(
             )
         };
         if graph.reads(slope, &is_of_target) {
-            return refuse("reads a variable of the target");
+            return refuse("reads a variable of the target or the source");
         } else if graph.reads(slope, |slot| matches!(slot, Slot::Time | Slot::StepStart)) {
             return refuse("depends on t");
         } else if graph.reads(slope, |slot| matches!(slot, Slot::Uniform(_))) {
@@ -115,6 +115,19 @@ pub fn solve(
         divided_courses.insert(*value, Some(divided));
     }
     Ok(values)
+}
+
+/// Whether [`solve`] takes these `variables`.
+pub fn can_solve(
+    graph: &Graph,
+    variables: &[StateVariable],
+    dt_ms: f64,
+    is_of_target: impl Fn(Slot) -> bool,
+) -> bool {
+    let graph = &mut graph.clone();
+    let steps = graph.slot(Slot::EventStep);
+    let elapsed = Elapsed { ms: graph.multiply(steps, dt_ms), dt_ms };
+    solve(graph, variables, elapsed, is_of_target).is_ok()
 }
 
 /// The course of `root`, given the `courses` of the variables that change. `None` if that is no sum of such terms.

@@ -2,7 +2,7 @@
 
 use std::f64::consts::{E, PI};
 
-use super::{RESERVED, Scope};
+use super::{RESERVED, Scope, TargetSum};
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
 use crate::machine::Slot;
@@ -29,6 +29,11 @@ impl<'a> Scope<'a, '_> {
             }
             "i" => self.graph.slot(Slot::Index).into(),
             "N" => self.graph.constant(self.usage.size.into()).into(),
+            "N_incoming" if self.target_sums.is_some() => {
+                let term = self.graph.constant(1.0);
+                let nth = self.sum_over_target(TargetSum { term, is_first: true });
+                self.graph.slot(Slot::Sum(nth)).into()
+            }
             "inf" => self.graph.constant(f64::INFINITY).into(),
             "I_stim" => self.graph.slot(Slot::Current).into(),
             "e" => self.graph.constant(E).into(),

@@ -2,6 +2,7 @@
 //! which becomes the store's current one only when it is complete.
 
 mod new_run;
+mod paging;
 mod way;
 
 use std::pin::pin;
@@ -120,18 +121,19 @@ async fn begin_run(
     limits: RecomputeLimits,
     tell: impl Fn(Event) + Clone + Send + Sync + 'static,
 ) -> Result<(), Error> {
-    let Recomputation { store: old, step, continuation, warnings } = state;
+    let Recomputation { store: old, step, earlier, continuation, warnings } = state;
     let [old, patient] = [&old, store].map(|store| {
         let tell = tell.clone();
         store.with_patience(move |why| tell(Event::Warning(format!("waiting for the store: {why}"))))
     });
-    let way = Way::new(patient.clone(), old, step, limits).await?;
+    let way = Way::new(patient.clone(), old, step, earlier, limits).await?;
     let start = match continuation {
         Continuation::Fork => way.old.nearest_state(&way.history, step - 1).await?,
         // The new run needs parts of its own for all earlier windows.
         Continuation::Change => way.history.header().start(),
     };
-    let reached = way.whole_waypoints().await?.pop().map_or(start, |it| it.state.end.max(start));
+    let reached = way.earlier.as_ref().map_or(start, |(_, state)| state.end.max(start));
+    let reached = way.whole_waypoints().await?.pop().map_or(reached, |it| it.state.end.max(reached));
     let [start_ms, time_ms] = [reached, step].map(|step| experiment.network.time_ms(step));
     tell(Event::Warning(format!(
         "the state of {} at {time_ms} ms was not kept, so this machine first computes it again from {start_ms} ms",
@@ -140,7 +142,8 @@ async fn begin_run(
     warnings.into_iter().map(Event::Warning).for_each(&tell);
     patient.probe().await?;
     let run = RunId::new(random()?);
-    let new = NewRun { way, run, replaces, start };
+    let warn = tell.clone();
+    let new = NewRun { way, run, replaces, start, warn: Box::new(move |text| warn(Event::Warning(text))) };
     let experiment = experiment.clone();
     let work = async move || {
         let store = new.way.store.clone();

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use ranvier_epoch::Experiment;
-use ranvier_model::{Model, Step};
+use ranvier_model::{Digest, Model, Step};
 use ranvier_request::{ModelSource, last_inputs_within, other_numerics};
 use ranvier_store::{
     Author, Commit, EpochRecord, LogFold, LogSummary, ModelChange, PART_BYTES, ParentRun, Parts, Piece,
-    RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, StoreError, Waypoint,
+    RankOutput, Record, RunHeader, RunId, Share, ShareBuilder, StateCopy, StoreError, Waypoint, WindowReader,
 };
 
+use super::paging::Paging;
 use super::way::{Way, next_save, random};
 use crate::resources::DOES_NOT_FIT;
 use crate::{Error, Replay};
@@ -21,12 +22,15 @@ pub struct NewRun {
     pub replaces: Option<RunId>,
     /// The step from which the old run is computed again, unless a later one has a waypoint.
     pub start: Step,
+    /// Tells the user something.
+    pub warn: Box<dyn Fn(String) + Send + Sync>,
 }
 
 /// Where its state comes from.
 enum Source {
-    Replay(Box<Replay>),
-    /// The network is too large for that.
+    /// It is paged if the network is too large for the memory, and lots cannot be had.
+    Replay { replay: Box<Replay>, _paging: Option<Paging> },
+    /// The network is too large for the memory.
     Lots(Vec<Waypoint>),
 }
 
@@ -34,14 +38,14 @@ impl NewRun {
     /// Begins a fork at the step.
     pub async fn fork(self, experiment: &Experiment) -> Result<(), Error> {
         let Self { way: way @ Way { store, old, history, step, .. }, run, .. } = &self;
-        let (window, author) = (way.last_window(), Author::Fork(random()?));
+        let (window, author) = (&way.last_window, Author::Fork(random()?));
         let mut share = self.empty_share(window, author, 0);
         match self.source(experiment, true).await? {
-            Source::Replay(mut replay) => {
+            Source::Replay { mut replay, _paging } => {
                 let (start, mut due) = (replay.step(), next_save(Duration::ZERO));
-                for earlier in history.commits().iter().filter(|it| start < it.end() && it.end() < *step) {
-                    replay.skip_to(earlier.end()).await?;
-                    way.pass(earlier, &mut replay, &mut due).await?;
+                for earlier in history.windows().iter().filter(|it| start < it.end && it.end < *step) {
+                    replay.skip_to(earlier.end).await?;
+                    way.pass(earlier.start..earlier.end, &mut replay, &mut due).await?;
                 }
                 share = self.save(&mut replay, window, author, Piece::only_state, None).await?;
             }
@@ -50,8 +54,10 @@ impl NewRun {
                 share.activity.digest = lots.iter().map(|lot| lot.digests[0]).sum();
             }
         }
-        let before =
-            history.commit_ending(window.start).map(|commit| commit.totals.digest).unwrap_or_default();
+        let before = match history.last_window_through(window.start) {
+            Some(earlier) => old.commit_of(history, earlier).await?.totals.digest,
+            None => Digest::default(),
+        };
         let state = Parts { author, end: *step, shares: vec![share.state] };
         let parent = ParentRun::new(old, history, before + share.activity.digest, state).await?;
         store.keep_lists(*run, &experiment.network).await?;
@@ -64,7 +70,7 @@ impl NewRun {
     pub async fn branch(self, experiment: &Experiment) -> Result<(), Error> {
         let Self { way: way @ Way { store, old, history, step, .. }, run, .. } = &self;
         // Lots give only a state, so all windows must be whole to be copied.
-        let mut source = self.source(experiment, way.last_window().end() == *step).await?;
+        let mut source = self.source(experiment, way.last_window.end() == *step).await?;
         let (mut header, mut due) =
             (RunHeader { id: *run, ..history.header().clone() }, next_save(Duration::ZERO));
         let mut first_state = StateCopy::new(*run, old, &LogSummary::new(history.header().clone()));
@@ -76,14 +82,17 @@ impl NewRun {
             records.push(record.clone());
             log.apply(record).map_err(StoreError::from)
         };
-        let (mut changes, mut epoch) = (history.changes().iter().peekable(), None);
-        for window in history.commits().iter().take_while(|commit| commit.start < *step) {
+        let (mut changes, mut epoch) = (history.changes().iter().peekable(), None::<EpochRecord>);
+        let mut windows = WindowReader::new(history, header.start());
+        while log.committed() < *step {
+            let window = &windows.next(old, history).await?.expect("the step is committed");
             if let Some(change) = changes.next_if(|change| change.step == window.start) {
                 self.keep_lists(Some(change)).await?;
                 add(&mut log, Record::Change(change.clone()))?;
             }
-            let record = &history.epochs()[window.computing_epoch() as usize - 1];
-            if epoch.replace(record.number) != Some(record.number) {
+            if epoch.as_ref().is_none_or(|it| it.number != window.computing_epoch()) {
+                let record = old.epoch(history, window.computing_epoch()).await?;
+                let record = epoch.insert(record.expect("a commit follows its epoch"));
                 let record = EpochRecord {
                     inherited: Vec::new(),
                     number: log.epoch_count() + 1,
@@ -99,17 +108,17 @@ impl NewRun {
             let (author, is_last) = (Author::Epoch(log.epoch_count()), window.end() >= *step);
             let has_state = is_last || log.will_keep(window.end());
             // The epoch keeps its members for the record, and the first of them stands for this machine.
-            let mut shares =
-                Vec::from_iter((0..record.members.len()).map(|it| self.empty_share(window, author, it)));
+            let members = epoch.as_ref().map_or(0, |it| it.members.len());
+            let mut shares = Vec::from_iter((0..members).map(|it| self.empty_share(window, author, it)));
             match &mut source {
-                Source::Replay(replay) if replay.step() <= window.start => {
+                Source::Replay { replay, .. } if replay.step() <= window.start => {
                     let mut inputs = old.inputs_of(window).await?;
                     inputs.retain(|input| input.step < *step);
                     let inputs = RankOutput { inputs, ..RankOutput::default() }.encode(&experiment.network);
                     let keep = |piece: Piece| if has_state { piece } else { piece.without_state() };
                     shares[0] = self.save(replay, window, author, keep, Some(inputs)).await?;
                     if !is_last {
-                        way.pass(window, replay, &mut due).await?;
+                        way.pass(window.start..window.end(), replay, &mut due).await?;
                     }
                 }
                 source => {
@@ -124,7 +133,8 @@ impl NewRun {
             let commit = log.next_commit(&shares, window.timing.clone()).map_err(StoreError::from)?;
             add(&mut log, Record::Commit(commit))?;
         }
-        let (draft, mut log) = store.draft_run(header).await?;
+        let (draft, log) = store.draft_run(header).await?;
+        let mut log = LogSummary::from(log);
         for record in records {
             _ = draft.append(&mut log, record).await?;
         }
@@ -148,10 +158,9 @@ impl NewRun {
         let problem = |refusal: String| refusal.split(';').next().unwrap_or_default().to_owned();
         // Lots confirm no samples, which is too little for a run of other numerics.
         let other = other_numerics(self.way.history.header());
-        let why = match self.way.replay(self.start).await {
-            Err(Error::Refused(why)) if other.is_some() && !why.starts_with(DOES_NOT_FIT) => {
-                return Err(Error::Refused(why));
-            }
+        let layout = &self.way.limits.layout;
+        let why = match self.way.replay(layout, self.start).await {
+            Err(Error::Refused(why)) if !why.starts_with(DOES_NOT_FIT) => return Err(Error::Refused(why)),
             Err(Error::Refused(too_large)) if takes_lots && other.is_none() => {
                 match self.way.lots(&experiment.network).await {
                     Err(Error::Refused(why)) => {
@@ -161,11 +170,20 @@ impl NewRun {
                 }
             }
             Err(Error::Refused(why)) => problem(why),
-            replay => return Ok(Source::Replay(Box::new(replay?))),
+            replay => return Ok(Source::Replay { replay: Box::new(replay?), _paging: None }),
         };
-        Err(Error::Refused(format!(
-            "the state cannot be computed again on this machine: {why}. Give it more memory, or run the model to that time in a store of its own, or with --keep-state-at"
-        )))
+        let remedy = "run the model to that time in a store of its own, or with --keep-state-at";
+        let paging = Paging::begin(&experiment.network).map_err(|obstacle| {
+            Error::Refused(format!(
+                "the state cannot be computed again on this machine: {why}. Nor can it page, since {obstacle}. Give it \
+                 more memory or a larger disk, or {remedy}"
+            ))
+        })?;
+        (self.warn)(format!(
+            "{why}. So this machine pages the network to a file in TMPDIR, at that disk's speed; if that is too slow, {remedy}"
+        ));
+        let replay = self.way.replay(&Paging::layout(layout), self.start).await?;
+        Ok(Source::Replay { replay: Box::new(replay), _paging: Some(paging) })
     }
 
     /// That of a `member`, for a `window` of the old run as far as the step.

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use ranvier_engine::{Config, footprint};
 use ranvier_model::{Digest, Network, NeuronId, Step};
 use ranvier_store::{
-    Activity, Author, Commit, History, PART_BYTES, Parts, Piece, RunId, Share, ShareBuilder, Store,
+    Activity, Author, Commit, IndexedLog, PART_BYTES, Parts, Piece, RunId, Share, ShareBuilder, Store,
     StoreError, Waypoint,
 };
 
 use super::RecomputeLimits;
-use crate::{Error, PartialReplay, Replay, ReplayRequest, ReplaySubject, host};
+use crate::{Error, LayoutRequest, PartialReplay, Replay, ReplayRequest, ReplaySubject, host};
 
 /// The least time between two saves.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -25,9 +25,13 @@ const MOST_LOTS: u32 = 256;
 pub struct Way {
     pub store: Store,
     pub old: Store,
-    pub history: History,
+    pub history: IndexedLog,
     pub step: Step,
-    limits: RecomputeLimits,
+    /// The window that has the step.
+    pub last_window: Commit,
+    /// A state at the end of an earlier window, in a store of its own.
+    pub earlier: Option<(Store, Parts)>,
+    pub limits: RecomputeLimits,
     /// What its waypoints are [of](Waypoint::of).
     of: (RunId, Digest),
     /// Those that this launch saves belong to this draft, and have its number as their author.
@@ -35,15 +39,19 @@ pub struct Way {
 }
 
 impl Way {
-    pub async fn new(store: Store, old: Store, step: Step, limits: RecomputeLimits) -> Result<Self, Error> {
-        let history = old.existing_history().await?;
+    pub async fn new(
+        store: Store,
+        old: Store,
+        step: Step,
+        earlier: Option<(Store, Parts)>,
+        limits: RecomputeLimits,
+    ) -> Result<Self, Error> {
+        let history = old.indexed_log().await?;
         let of = (history.run(), old.fingerprint(&history, step).await?);
-        Ok(Self { store, old, history, step, limits, of, draft: random()? })
-    }
-
-    /// The window that has the step.
-    pub fn last_window(&self) -> &Commit {
-        self.history.commits().iter().find(|commit| commit.end() >= self.step).expect("the step is committed")
+        let earlier = earlier.filter(|(_, state)| history.ends_window(state.end));
+        let last = history.window_after(step.saturating_sub(1)).expect("the step is committed");
+        let last_window = old.commit_of(&history, last).await?;
+        Ok(Self { store, old, history, step, last_window, earlier, limits, of, draft: random()? })
     }
 
     /// The waypoints of all neurons before that window. The last is the best.
@@ -51,21 +59,28 @@ impl Way {
         let (mut found, all) =
             (self.store.waypoints(self.of).await?, 0..self.history.header().neuron_count());
         found.retain(|it| {
-            it.neurons == all
-                && it.state.end < self.step
-                && self.history.commit_ending(it.state.end).is_some()
+            it.neurons == all && it.state.end < self.step && self.history.ends_window(it.state.end)
         });
         found.sort_by_key(|it| (it.state.end, it.draft));
         Ok(found)
     }
 
-    /// A replay that stands at the best waypoint, or else at the old run's state of the step `start`.
-    pub async fn replay(&self, start: Step) -> Result<Replay, Error> {
-        let open = |start, state| Replay::within(&self.limits.layout, &self.old, &self.history, start, state);
-        while let Some(waypoint) = self.whole_waypoints().await?.pop().filter(|it| it.state.end > start) {
+    /// A replay that stands at the latest of the waypoints, the `earlier` state and the old run's state of the step `start`.
+    pub async fn replay(&self, layout: &LayoutRequest, start: Step) -> Result<Replay, Error> {
+        let open = |start, state| Replay::within(layout, &self.old, &self.history, start, state);
+        let earlier = self.earlier.as_ref().filter(|(_, state)| state.end > start);
+        let best = earlier.map_or(start, |(_, state)| state.end);
+        while let Some(waypoint) = self.whole_waypoints().await?.pop().filter(|it| it.state.end > best) {
             match open(waypoint.state.end, Some((&self.store, waypoint.state.clone()))).await {
                 // Another launch may have passed it meanwhile.
                 Err(Error::Store(_)) => self.store.delete_waypoint(&waypoint).await?,
+                opened => return opened,
+            }
+        }
+        if let Some((store, state)) = earlier {
+            match open(state.end, Some((store, state.clone()))).await {
+                // That store may be gone.
+                Err(Error::Store(_)) => {}
                 opened => return opened,
             }
         }
@@ -73,13 +88,18 @@ impl Way {
     }
 
     /// Saves the state of a `replay` that has just ended a `window` of the old run, if that is `due`.
-    pub async fn pass(&self, window: &Commit, replay: &mut Replay, due: &mut Instant) -> Result<(), Error> {
-        let ends_own_window = |steps| window.start / steps < window.end() / steps;
+    pub async fn pass(
+        &self,
+        window: Range<Step>,
+        replay: &mut Replay,
+        due: &mut Instant,
+    ) -> Result<(), Error> {
+        let ends_own_window = |steps| window.start / steps < window.end / steps;
         if !self.limits.window_steps.is_some_and(ends_own_window) && Instant::now() < *due {
             return Ok(());
         }
         let began = Instant::now();
-        if self.whole_waypoints().await?.last().is_none_or(|best| best.state.end < window.end()) {
+        if self.whole_waypoints().await?.last().is_none_or(|best| best.state.end < window.end) {
             let all = 0..self.history.header().neuron_count();
             self.store.add_waypoint(&self.write(all.clone(), replay.state_of(all)).await?).await?;
             for passed in self.whole_waypoints().await?.iter().rev().skip(1) {
@@ -102,10 +122,10 @@ impl Way {
                 }
             }
             if left.is_empty() {
-                let window = self.last_window();
+                let window = &self.last_window;
                 let digest = done.iter().flat_map(|lot| lot.digests).sum();
                 let activity = Activity { digest, ..window.activity.clone() };
-                self.history.check_recomputed(window.end(), &activity).map_err(StoreError::from)?;
+                window.check_recomputed(window.end(), &activity).map_err(StoreError::from)?;
                 done.sort_by_key(|it| it.neurons.start);
                 return Ok(done);
             }
@@ -153,7 +173,7 @@ impl Way {
     }
 
     async fn lot(&self, neurons: Range<NeuronId>) -> Result<Waypoint, Error> {
-        let (window, steps) = (self.last_window(), self.step - 1..self.step);
+        let (window, steps) = (&self.last_window, self.step - 1..self.step);
         let request = ReplayRequest {
             neurons: vec![neurons.clone()],
             subject: ReplaySubject::Nothing,

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering};
-use ranvier_model::{Answer, Continuation, Edit, Editor, Model, Query, RunInputs, Spike, Step};
+use ranvier_model::{Answer, Continuation, Edit, Editor, Model, Network, Query, RunInputs, Spike, Step};
 use ranvier_request::{RunName, RunRequest, other_numerics};
 use ranvier_store::{ExpectedRun, RunId, digest_of_bytes};
 
@@ -166,8 +166,33 @@ impl Controller {
     /// Reads the network as it is now.
     pub async fn get(&mut self, query: &Query, script: &mut dyn Script) -> Result<Answer, ControlError> {
         self.stage.network().check_query(query)?;
+        let Some(pieces) = self.stage.network().pieces_of(query)? else {
+            let may_recur = self.stage.input.edits.is_empty() && !matches!(query, Query::Ranges(_));
+            return self.get_at_once(query, may_recur, script).await;
+        };
+        let (mut synapses, known) = (Vec::new(), self.course.answers.len());
+        for piece in &pieces {
+            if let Answer::Weights(more) = self.get_at_once(piece, false, script).await? {
+                synapses.extend(more);
+            }
+            self.course.answers.truncate(known);
+        }
+        Ok(Answer::Weights(synapses))
+    }
+
+    /// The network with all edits so far.
+    pub fn network(&self) -> &Network {
+        self.stage.network()
+    }
+
+    /// Has the ranks answer a whole `query`. If it `may_recur`, they do so again after the next steps.
+    async fn get_at_once(
+        &mut self,
+        query: &Query,
+        may_recur: bool,
+        script: &mut dyn Script,
+    ) -> Result<Answer, ControlError> {
         let (asked, usual) = (encode(query), &mut self.course.usual_queries);
-        let may_recur = self.stage.input.edits.is_empty() && !matches!(query, Query::Ranges(_));
         if may_recur && usual.iter().all(|(usual, _)| *usual != asked) {
             usual.push((asked.clone(), query.clone()));
         }

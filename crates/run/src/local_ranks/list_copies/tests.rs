@@ -88,7 +88,7 @@ async fn a_stop_deletes_a_download_whose_thread_has_yet_to_notice() {
     let _held = bucket.hold.lock().await;
     let copies = ListCopies::new(&Store::new(bucket.clone(), 1).of_run(run), &network).unwrap();
     tokio::select! {
-        outcome = copies.stand_in(&network) => panic!("it was not held up: {:?}", outcome.err()),
+        outcome = copies.replace_lost_files(&network) => panic!("it was not held up: {:?}", outcome.err()),
         () = bucket.is_read.notified() => {}
     }
     let download = open_download().unwrap();

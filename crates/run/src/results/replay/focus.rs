@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::slice;
 
-use ranvier_model::{ModelError, Network, NeuronId, Population, Step, Trace, View};
+use ranvier_model::{ModelError, Network, NeuronId, Population, Projection, Step, Trace, View};
+use ranvier_plan::neurons_without;
 use ranvier_store::Recording;
 
 use crate::Error;
@@ -14,7 +16,7 @@ const LARGEST_GAP: u32 = 512;
 
 #[derive(Clone)]
 pub struct Focus {
-    /// The chosen neurons, the gaps between them, and sources that are simply computed again. They ascend.
+    /// The chosen neurons, the gaps between them, and the populations of which they need more than the store has. They ascend.
     pub computed: Vec<Range<NeuronId>>,
     /// The populations whose spikes are read.
     pub sources: Vec<Range<NeuronId>>,
@@ -51,7 +53,7 @@ impl Focus {
         network: &Network,
         recordings: &[Recording],
     ) -> Result<Self, Error> {
-        let (mut read, mut unrecorded, is_input) = (BTreeSet::new(), BTreeSet::new(), inputs(network));
+        let (mut read, mut whole, is_input) = (BTreeSet::new(), BTreeSet::new(), inputs(network));
         for projection in &network.projections {
             let (ends, all) = (network.ends(projection), &network.populations[projection.target].neurons);
             let mut own = computed.iter().filter(|range| all.contains(&range.start));
@@ -61,9 +63,16 @@ impl Focus {
                 continue;
             }
             let source = &network.populations[projection.source];
+            // A store has no values of variables, so whoever's are read is computed too.
+            if projection.reads_source_variables() {
+                if !neurons_without(slice::from_ref(&source.neurons), &computed).is_empty() {
+                    whole.insert(projection.source);
+                }
+                continue;
+            }
             match recordings.iter().find(|it| lacks(it, projection.source, &ends.sources.view, &computed)) {
                 None => read.insert(projection.source),
-                Some(_) if is_input[projection.source] => unrecorded.insert(projection.source),
+                Some(_) if is_input[projection.source] => whole.insert(projection.source),
                 Some(recording) => {
                     return Err(not_recorded(
                         network,
@@ -75,11 +84,11 @@ impl Focus {
             };
         }
         let neurons = |population: &usize| network.populations[*population].neurons.clone();
-        if unrecorded.is_empty() {
+        if whole.is_empty() {
             return Ok(Self { computed, sources: read.iter().map(neurons).collect(), traces: Vec::new() });
         }
-        computed.retain(|range| !unrecorded.contains(&network.population_of(range.start)));
-        computed.extend(unrecorded.iter().map(neurons));
+        computed.retain(|range| !whole.contains(&network.population_of(range.start)));
+        computed.extend(whole.iter().map(neurons));
         computed.sort_by_key(|range| range.start);
         Self::computing(computed, network, recordings)
     }
@@ -139,8 +148,10 @@ impl Focus {
 /// recorded, it is computed again, since that draws in none of the network proper.
 pub fn inputs(network: &Network) -> Vec<bool> {
     let mut is_input = vec![true; network.populations.len()];
-    for projection in &network.projections {
-        is_input[projection.target] &= network.populations[projection.source].receptors() == 0;
+    // A rate unit has no receptors either.
+    let targets = BTreeSet::from_iter(network.projections.iter().map(|projection| projection.target));
+    for &Projection { source, target, .. } in &network.projections {
+        is_input[target] &= network.populations[source].receptors() == 0 && !targets.contains(&source);
     }
     is_input
 }

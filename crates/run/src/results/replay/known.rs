@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_engine::{BuildError, Engine, SourceFactors};
 use ranvier_model::{Network, NeuronId, NeuronStates, Spike, Step};
-use ranvier_store::{History, StateReader, Store};
+use ranvier_store::{LogSummary, StateReader, Store};
 
 use super::focus::{Focus, holds};
 use crate::Error;
@@ -29,14 +29,14 @@ impl KnownSpikes {
     /// At the step `start`, whose state the store has, and where the run has this `network`.
     pub async fn open(
         store: &Store,
-        history: &History,
+        log: &LogSummary,
         start: Step,
         network: &Network,
         focus: &Focus,
     ) -> Result<Self, Error> {
         let wanted = [&focus.computed[..], &focus.sources].concat();
         let mut known = Self {
-            cursor: SpikeCursor::of_neurons(store, history, start, Some(wanted)),
+            cursor: SpikeCursor::of_neurons(store, log, start, Some(wanted)),
             computed: focus.computed.clone(),
             sources: focus.sources.clone(),
             factors: Vec::new(),
@@ -45,13 +45,14 @@ impl KnownSpikes {
         };
         known.use_network(network)?;
         let with_factors = Vec::from_iter(known.factors.iter().map(|(neurons, _)| neurons.clone()));
-        let mut reader = StateReader::of_step(history, start, &with_factors);
+        let state = store.state_at(log, start).await?;
+        let mut reader = state.as_ref().map(|parts| StateReader::new(log, parts, &with_factors));
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
             for state in reader.next(store, STATE_BYTES, &[]).await? {
                 known.load(&state.states)?;
             }
         }
-        if let Some(reader) = StateReader::of_step(history, start, &focus.sources) {
+        if let Some(reader) = state.map(|parts| StateReader::new(log, &parts, &focus.sources)) {
             known.in_flight = reader.only_in_flight(store).await?;
             known.in_flight.retain(|spike| !holds(&focus.computed, spike.neuron));
         }
@@ -77,7 +78,9 @@ impl KnownSpikes {
             for (neurons, factors) in &mut self.factors {
                 let [first, end] =
                     [neurons.start, neurons.end].map(|id| fired.partition_point(|it| it.neuron < id));
-                factors.follow(fired[0].step, &fired[first..end], &mut payloads);
+                // A population whose variables a computed neuron reads is computed too, so these payloads reach no synapse.
+                let read = |_, _| 0.0;
+                factors.follow(fired[0].step, &fired[first..end], read, &mut payloads);
             }
         }
         engine.receive_payloads(&payloads);

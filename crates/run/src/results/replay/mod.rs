@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::{iter, slice};
 
 use ranvier_engine::{BuildError, Config, Engine, footprint};
-use ranvier_model::{Answer, Editor, Network, NeuronId, Query, Seeds, Step};
+use ranvier_model::{Answer, Editor, Network, NeuronId, Projection, Query, Seeds, Step};
 use ranvier_request::{ModelSource, other_draws, other_numerics};
 use ranvier_store::{
-    Activity, Downloads, History, Input, ModelChange, Parts, Piece, RankOutput, SavedState, StateReader,
-    Store, StoreError,
+    Activity, Commit, Downloads, Input, ModelChange, ModelHistory, Parts, Piece, RankOutput, SavedState,
+    StateReader, Store, StoreError, WindowReader,
 };
 
 use self::focus::Focus;
@@ -30,7 +30,7 @@ const STRIDE: Step = 100;
 /// at the end of a window that has not come out as it was committed.
 pub struct Replay {
     store: Store,
-    history: History,
+    history: ModelHistory,
     /// Set if it computes only some of the neurons.
     focus: Option<Focus>,
     stage: Stage,
@@ -38,6 +38,9 @@ pub struct Replay {
     recorder: Recorder,
     /// Whether the engine has been given another network than the stage's, to be read.
     is_lent: bool,
+    windows: WindowReader,
+    /// The window that it is in, or has just ended.
+    window: Option<Commit>,
     /// The inputs with edits that are still to be made in the window that ends at `edits_through`.
     edits: VecDeque<Input>,
     edits_through: Step,
@@ -61,7 +64,7 @@ struct Stage {
 
 impl Replay {
     /// Builds the network, and loads the state at `start`, which [`Store::nearest_state`] has given.
-    pub async fn open(store: &Store, history: &History, start: Step) -> Result<Self, Error> {
+    pub async fn open(store: &Store, history: &ModelHistory, start: Step) -> Result<Self, Error> {
         Self::within(&LayoutRequest::default(), store, history, start, None).await
     }
 
@@ -69,7 +72,7 @@ impl Replay {
     pub async fn within(
         layout: &LayoutRequest,
         store: &Store,
-        history: &History,
+        history: &ModelHistory,
         start: Step,
         saved: Option<(&Store, Parts)>,
     ) -> Result<Self, Error> {
@@ -81,7 +84,7 @@ impl Replay {
     async fn focused(
         layout: &LayoutRequest,
         store: &Store,
-        history: &History,
+        history: &ModelHistory,
         start: Step,
         saved: Option<(&Store, Parts)>,
         focus: Option<Focus>,
@@ -98,10 +101,11 @@ impl Replay {
         let Stage { network, seeds, neurons, config, resources, .. } = &stage;
         let (mut engine, mut in_flight) =
             (ranvier_engine::build(network.clone(), *seeds, neurons, config, start)?, Vec::new());
-        let (source, mut reader) = match saved {
-            Some((other, parts)) => (other, Some(StateReader::new(history, &parts, neurons))),
-            None => (store, StateReader::of_step(history, start, neurons)),
+        let (source, parts) = match saved {
+            Some((other, parts)) => (other, Some(parts)),
+            None => (store, store.state_at(history, start).await?),
         };
+        let mut reader = parts.map(|parts| StateReader::new(history, &parts, neurons));
         while let Some(reader) = reader.as_mut().filter(|reader| !reader.is_finished()) {
             for state in reader.next(source, part_bytes(&resources.machine), &[]).await? {
                 engine.load(&state.states).map_err(BuildError::from)?;
@@ -113,6 +117,8 @@ impl Replay {
             Recorder::start(network, &mut *engine, neurons.clone(), in_flight, stage.piece_bytes());
         let (store, history, edits) = (store.clone(), history.clone(), VecDeque::new());
         Ok(Self {
+            windows: WindowReader::new(&history, start),
+            window: None,
             store,
             history,
             focus,
@@ -148,6 +154,12 @@ impl Replay {
         Ok(())
     }
 
+    /// Takes the steps of the window that has the next one, and gives its end.
+    pub async fn skip_window(&mut self) -> Result<Step, Error> {
+        let end = self.prepare().await?;
+        self.skip_to(end).await.map(|()| end)
+    }
+
     /// Goes on to the end of the window that it is in. Only then is what it has given of that window known to be right.
     pub async fn finish_window(&mut self) -> Result<(), Error> {
         self.skip_to(self.edits_through).await
@@ -157,9 +169,9 @@ impl Replay {
     fn encode(&mut self, output: &RankOutput, is_last: bool) -> Result<Piece, Error> {
         let piece = output.encode(&self.stage.network);
         self.activity += piece.activity();
-        if is_last && self.step() == self.edits_through {
+        if let Some(window) = self.window.as_ref().filter(|it| is_last && self.step() == it.end()) {
             let activity = std::mem::take(&mut self.activity);
-            let checked = self.history.check_recomputed(self.step(), &activity);
+            let checked = window.check_recomputed(self.step(), &activity);
             checked.map_err(|violation| unconfirmed(&self.history, StoreError::from(violation).into()))?;
         }
         Ok(piece)
@@ -171,11 +183,11 @@ impl Replay {
         &mut self,
         end: Step,
     ) -> Result<impl Iterator<Item = Result<Piece, Error>>, Error> {
-        let commits = self.history.commits();
-        let commit = commits.get(commits.partition_point(|commit| commit.end() < end));
-        let start = commit.map(|commit| commit.start).filter(|&start| self.step() <= start && start < end);
-        self.skip_to(start.expect("the step is committed, and its window is still to come")).await?;
-        self.prepare().await?;
+        while self.prepare().await? < end {
+            self.finish_window().await?;
+        }
+        let start = self.window.as_ref().map(|window| window.start);
+        assert!(start == Some(self.step()) && self.step() < end, "the window is still to come");
         let mut is_over = false;
         Ok(iter::from_fn(move || {
             if is_over {
@@ -227,7 +239,8 @@ impl Replay {
         let is_changed = change.is_some() && self.stage.changed_at != Some(step);
         if is_changed {
             // The engine holds some of the memory that was free at first.
-            let layout = LayoutRequest::of_one_rank(&self.stage.resources.machine);
+            let Resources { machine, synapses, .. } = self.stage.resources;
+            let layout = LayoutRequest { synapses, ..LayoutRequest::of_one_rank(&machine) };
             self.stage =
                 Stage::at(&self.store, &self.history, change, step, &layout, self.focus.as_ref()).await?;
         }
@@ -235,8 +248,11 @@ impl Replay {
             self.restart(self.stage.editor.network().clone())?;
         }
         if self.edits_through <= step {
-            let commits = self.history.commits();
-            let window = &commits[commits.partition_point(|commit| commit.end() <= step)];
+            // A call that has failed, or was dropped, may have read the window already.
+            if self.window.as_ref().is_none_or(|last| last.end() <= step) {
+                self.window = self.windows.next(&self.store, &self.history).await?;
+            }
+            let window = self.window.as_ref().expect("the step is committed");
             if window.inputs.is_some() {
                 self.edits = self.store.inputs_of(window).await?.into();
                 self.edits.retain(|input| !input.edits.is_empty());
@@ -292,21 +308,20 @@ impl Replay {
 /// fails unless the log's digests confirm every spike and sample.
 pub(super) async fn confirm(
     store: &Store,
-    history: &History,
+    history: &ModelHistory,
     steps: Range<Step>,
     mut on_window: impl FnMut(Step),
 ) -> Result<(), Error> {
     let start = store.nearest_state(history, steps.start).await?;
     let mut replay = Replay::open(store, history, start).await?;
-    for window in history.commits().iter().filter(|it| start <= it.start && it.start < steps.end) {
-        replay.skip_to(window.end()).await?;
-        on_window(window.end());
+    while replay.step() < steps.end.min(history.committed()) {
+        on_window(replay.skip_window().await?);
     }
     Ok(())
 }
 
 /// For a run of other numerics, turns an `error` that a change of numerics can explain into a refusal that says so.
-fn unconfirmed(history: &History, error: Error) -> Error {
+fn unconfirmed(history: &ModelHistory, error: Error) -> Error {
     let why = match &error {
         Error::OtherSpikes(spike) => format!("computed again, {spike}"),
         Error::Model(_) | Error::Build(_) | Error::Neuron(_) | Error::Store(StoreError::Refused(_)) => {
@@ -322,7 +337,7 @@ fn unconfirmed(history: &History, error: Error) -> Error {
     }
 }
 
-fn change_at(history: &History, step: Step) -> Option<&ModelChange> {
+fn change_at(history: &ModelHistory, step: Step) -> Option<&ModelChange> {
     let changes = history.changes();
     changes.binary_search_by_key(&step, |change| change.step).ok().map(|place| &changes[place])
 }
@@ -336,10 +351,15 @@ fn config_for_some(
 ) -> Result<Config, Error> {
     let (threads, memory_bytes) = (resources.machine.threads as usize, resources.machine.memory_bytes);
     let config = Config { threads, memory_bytes: memory_bytes / 2, steps_left, ..Config::default() };
+    let remedy = if network.projections.iter().any(Projection::reads_source_variables) {
+        "each population whose variables they read is computed with them, so take fewer, or a larger machine"
+    } else {
+        "replay fewer at a time"
+    };
     match footprint(network, neurons, &config).drawn_bytes {
         needed if needed <= memory_bytes => Ok(config),
         needed => Err(Error::Refused(format!(
-            "these neurons need {} MiB, and this machine has {} MiB; replay fewer at a time",
+            "these neurons need {} MiB, and this machine has {} MiB; {remedy}",
             needed >> 20,
             memory_bytes >> 20
         ))),
@@ -350,7 +370,7 @@ impl Stage {
     /// The model of a `change`, or else the run's first, with the edits before `start`.
     async fn at(
         store: &Store,
-        history: &History,
+        history: &ModelHistory,
         change: Option<&ModelChange>,
         start: Step,
         layout: &LayoutRequest,

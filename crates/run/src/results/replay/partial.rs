@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_model::{Answer, Network, NeuronId, Query, Sample, Spike, Step, Synapse, SynapseChoice};
 use ranvier_request::{ModelSource, other_numerics};
-use ranvier_store::{History, Piece, Recording, Store};
+use ranvier_store::{ModelHistory, Piece, Recording, Store};
 
 use super::focus::{Focus, inputs};
 use super::known::KnownSpikes;
@@ -88,7 +88,7 @@ impl PartialReplay {
     /// Builds the neurons. It refuses if spikes that they need were not recorded.
     ///
     /// Only the whole network has digests. So before it samples a run of other numerics, it computes all of that network.
-    pub async fn open(store: &Store, history: &History, request: ReplayRequest) -> Result<Self, Error> {
+    pub async fn open(store: &Store, history: &ModelHistory, request: ReplayRequest) -> Result<Self, Error> {
         let replay = Self::within(&LayoutRequest::default(), store, history, request).await?;
         let ReplayRequest { subject, steps, .. } = &replay.request;
         if other_numerics(history.header()).is_some() && !matches!(subject, ReplaySubject::Nothing) {
@@ -101,7 +101,7 @@ impl PartialReplay {
     pub async fn within(
         layout: &LayoutRequest,
         store: &Store,
-        history: &History,
+        history: &ModelHistory,
         mut request: ReplayRequest,
     ) -> Result<Self, Error> {
         request.steps.end = request.steps.end.min(history.committed());
@@ -148,12 +148,18 @@ impl PartialReplay {
     }
 
     /// The recorded neurons of those populations that have all their input in the store.
-    pub async fn checkable_neurons(store: &Store, history: &History) -> Result<Vec<NeuronId>, Error> {
+    pub async fn checkable_neurons(store: &Store, history: &ModelHistory) -> Result<Vec<NeuronId>, Error> {
         let (network, recordings) = circuit_and_recordings(store, history, history.committed()).await?;
         let (mut is_fed, is_input) = (vec![true; network.populations.len()], inputs(&network));
-        for it in network.projections.iter().filter(|it| !is_input[it.source]) {
+        for it in network.projections.iter().filter(|it| !is_input[it.source] && !it.reads_source_variables())
+        {
             is_fed[it.target] &=
                 recordings.iter().all(|stretch| stretch.populations[it.source].is_wholly_recorded());
+        }
+        // Neurons whose variables are read have to be computed too.
+        let coupled = Vec::from_iter(network.projections.iter().filter(|it| it.reads_source_variables()));
+        while let Some(unfed) = coupled.iter().find(|it| is_fed[it.target] && !is_fed[it.source]) {
+            is_fed[unfed.target] = false;
         }
         let populations = network.populations.iter().enumerate().filter(|&(index, _)| is_fed[index]);
         let recorded = populations.flat_map(|(index, population)| {
@@ -259,7 +265,7 @@ fn compare(network: &Network, fired: &[Spike], committed: &[Spike]) -> Result<()
 /// The run's first network, whose circuit no change alters, and what was recorded through the step `end`.
 async fn circuit_and_recordings(
     store: &Store,
-    history: &History,
+    history: &ModelHistory,
     end: Step,
 ) -> Result<(Network, Vec<Recording>), Error> {
     let header = history.header();

@@ -38,6 +38,13 @@ impl DerefMut for SpacedColumn {
     }
 }
 
+impl AsMut<[f64]> for SpacedColumn {
+    #[inline(always)]
+    fn as_mut(&mut self) -> &mut [f64] {
+        &mut self[..]
+    }
+}
+
 /// A routine whose slots are the columns with their numbers.
 pub struct ColumnProgram {
     /// `None` if this CPU has no machine code for it.
@@ -67,16 +74,16 @@ impl ColumnProgram {
 
     /// Runs on the first `len` slots of some `columns`. For each slot whose event is not valid, `on_invalid` gets that slot, the
     /// columns from before the event, and the registers with the lane that has its results.
-    pub fn run(
+    pub fn run<C: AsMut<[f64]>>(
         &self,
-        columns: &mut [SpacedColumn],
+        columns: &mut [C],
         len: usize,
         ProgramScratch { code, rejected, registers }: &mut ProgramScratch,
-        mut on_invalid: impl FnMut(usize, &[SpacedColumn], (&[Register], usize)),
+        mut on_invalid: impl FnMut(usize, &[C], (&[Register], usize)),
     ) {
         rejected.clear();
         match &self.code {
-            Some(own) => own.run(columns.iter_mut().map(|it| &mut it[..]), len, code, rejected),
+            Some(own) => own.run(columns.iter_mut().map(C::as_mut), len, code, rejected),
             None => rejected.extend(0..len as u32),
         }
         let plain = &self.plain;
@@ -84,7 +91,7 @@ impl ColumnProgram {
             plain.make_room(registers);
             for &(register, number) in &plain.read {
                 let lanes = registers[register].0.iter_mut().zip(slots);
-                lanes.for_each(|(lane, &slot)| *lane = columns[number][slot as usize]);
+                lanes.for_each(|(lane, &slot)| *lane = columns[number].as_mut()[slot as usize]);
             }
             plain.run(registers, slots.len());
             for lane in plain.invalid_lanes(registers, slots.len()) {
@@ -92,7 +99,7 @@ impl ColumnProgram {
             }
             for &(register, number) in &plain.changed {
                 let lanes = registers[register].0.iter().zip(slots);
-                lanes.for_each(|(&lane, &slot)| columns[number][slot as usize] = lane);
+                lanes.for_each(|(&lane, &slot)| columns[number].as_mut()[slot as usize] = lane);
             }
         }
     }

@@ -18,6 +18,7 @@ use crate::FaultKind;
 use crate::ordered::stdp::batch::{Batch, PassOn, RowScratch, Targets};
 use crate::ordered::stdp::event_values::EventValues;
 use crate::ordered::stdp::pairing::place_and_slot;
+use crate::ordered::stdp::recent_values::Ages;
 use crate::ordered::stdp::rows::{Column, Slots, Words, column};
 use crate::ordered::stdp::synapses::{InvalidValue, PlasticSynapses, WEIGHT};
 
@@ -47,6 +48,7 @@ pub struct EquationBatch {
     pub(super) source_lags: Column<Step>,
     /// Working space.
     pub(super) steps: Column<Step>,
+    pub(super) ages: Ages,
     program: ProgramScratch,
     /// For each pairing of a round of old events, the depth of its event.
     depths: Vec<usize>,
@@ -65,7 +67,7 @@ impl Default for EquationBatch {
     fn default() -> Self {
         let (columns, round, program, invalid) = Default::default();
         let (origins, source_lags, steps, depths) = (column(), column(), column(), vec![0; SLOTS]);
-        Self { columns, round, origins, source_lags, steps, program, depths, invalid }
+        Self { columns, round, origins, source_lags, steps, ages: column(), program, depths, invalid }
     }
 }
 
@@ -110,6 +112,9 @@ impl PlasticSynapses {
             }
             if let Some(program) = &pass.program {
                 self.read_targets((rule, program), batch, own, targets);
+                if event == Event::Pre {
+                    self.draw_for_spikes(rule, spikes, &batch.slots, &mut own.columns);
+                }
                 for _ in 0..if let Event::Modulator(spikes) = event { spikes } else { 1 } {
                     self.run_on_batch((rule, program), batch, own, targets);
                 }
@@ -122,7 +127,7 @@ impl PlasticSynapses {
                 // CPUs differ in the bits that they give a NaN.
                 results[..len].iter_mut().filter(|it| it.is_nan()).for_each(|it| *it = f64::NAN);
                 self.write_values(&batch.slots, WEIGHT, results);
-            } else if event == Event::Pre {
+            } else if event == Event::Pre && self.passes_on {
                 let (projection, (least, greatest)) = (self.number, self.passed_bounds);
                 batch.weights[..len].copy_from_slice(&results[..len]);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::WeightOutOfBounds {
@@ -184,7 +189,7 @@ impl PlasticSynapses {
         (rule, on_post): (&EquationRule, &ColumnProgram),
         (slots, words, fired): (&Slots, &Words, &Column<Step>),
         Round { keys, lags, depth }: Round,
-        EquationBatch { columns, round, origins, source_lags, steps, program, depths, invalid }: &mut EquationBatch,
+        EquationBatch { columns, round, origins, source_lags, steps, program, depths, invalid, .. }: &mut EquationBatch,
         (targets, next): (&Targets, &FetchQueue),
     ) {
         let numbers = &rule.numbers;

@@ -63,6 +63,14 @@ impl PlasticSynapses {
                 }
             }
         });
+        let carried = rule.numbers.carried();
+        for (part, slots) in slots.by_part().take_while(|_| at.is_none() && !carried.is_empty()) {
+            let values = &notes[notes.len() - (spikes.len() - part.spike as usize) * carried.len()..];
+            carried
+                .clone()
+                .zip(values)
+                .for_each(|(number, &value)| fill(&mut columns[number], &slots, value));
+        }
     }
 
     /// Reads the records of a batch's synapses. If they have clocks, it prepares the search for the events that they have yet to see.
@@ -108,7 +116,8 @@ impl PlasticSynapses {
         own: &mut EquationBatch,
         targets: &Targets,
     ) {
-        let (Batch { slots, words, fired, .. }, EquationBatch { columns, steps, .. }) = (&*batch, &mut *own);
+        let (Batch { slots, words, fired, .. }, EquationBatch { columns, steps, ages, .. }) =
+            (&*batch, &mut *own);
         let (numbers, len) = (&rule.numbers, slots.len.next_multiple_of(LANES).min(SLOTS));
         if program.reads(numbers.event_step()) {
             let column = &mut columns[numbers.event_step()];
@@ -123,8 +132,8 @@ impl PlasticSynapses {
         }
         for &(_, variable) in &program.plain.of_target {
             let (seen, values) =
-                ((&steps[..slots.len], &words.all[..]), &mut columns[numbers.of_target(variable)][..]);
-            dispatch!(self.level, _ => targets.variables.at_steps(variable, targets.coming - 1, seen, values));
+                ((&steps[..slots.len], &words.all[..]), &mut *columns[numbers.of_target(variable)]);
+            dispatch!(self.level, simd => targets.variables.at_steps(simd, variable, targets.coming - 1, seen, (values, ages)));
         }
         if rule.reads_shared_of_target(program) {
             self.read_last_events(rule, batch, own, targets);

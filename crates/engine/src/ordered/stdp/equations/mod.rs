@@ -9,8 +9,10 @@
 //! whenever it does that, so it changes no later bit. It is done before a weight is read or saved, and lets targets forget.
 
 mod columns;
+mod drawing;
 mod events;
 mod forms;
+mod initial;
 mod inputs;
 mod programs;
 mod switching;
@@ -22,13 +24,14 @@ use ranvier_equations::CompiledSynapse;
 use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
+pub use self::columns::{ColumnProgram, ProgramScratch, SpacedColumn};
 pub use self::events::{EquationBatch, Event};
 use self::programs::Programs;
 pub use self::programs::{Numbering, drawn_items};
+use super::draws::PassKeys;
 use super::shared::SharedRule;
 use super::synapses::{PlasticSynapses, WEIGHT, stdp_of};
 use crate::ordered::RecentSpikes;
-use crate::ordered::drawn::draw_parameter;
 
 /// A synapse model as one projection onto one block runs it.
 pub struct EquationRule {
@@ -48,6 +51,8 @@ pub struct EquationRule {
     /// `None` unless `w` has a derivative.
     pub learning: Option<LearningSetting>,
     modulators: Vec<Modulator>,
+    /// For the random numbers of `on_pre`.
+    pub keys: PassKeys,
 }
 
 /// Whether a weight with a derivative follows it.
@@ -105,17 +110,10 @@ impl EquationRule {
                     .map_or(is_learning, |frozen| !frozen.contains(&projection.number)),
             }),
             modulators: modulators.collect(),
+            keys: PassKeys::new(listing),
         };
         let mut synapses = PlasticSynapses::new(listing, rule.values())?;
-        let table = &mut synapses.table;
-        for synapse in (0..table.records.len()).take_while(|_| rule.numbers.w != WEIGHT) {
-            table.records.set_value(synapse, rule.numbers.w, table.records.value(synapse, WEIGHT));
-        }
-        for (number, item) in (WEIGHT + 1..).zip(drawn_items(equations)) {
-            let (name, value) = &equations.params[item];
-            let values = draw_parameter(listing, table, item as u32, name, value).into_iter().enumerate();
-            values.for_each(|(synapse, value)| table.records.set_value(synapse, number, value));
-        }
+        rule.fill_records(listing, equations, &mut synapses.table)?;
         Ok((rule, synapses))
     }
 

@@ -31,11 +31,24 @@ pub struct Numbering {
     shared_form_has_clock: bool,
     /// How many of the target's own variables are read.
     target_variables: usize,
+    /// The indices of the source's own variables that its spikes carry.
+    carried: Vec<usize>,
+    /// How many random numbers `on_pre` draws.
+    draws: usize,
 }
 
-/// The items of the parameters that are drawn for each synapse.
+/// The items of the parameters that are drawn or listed for each synapse.
 pub fn drawn_items(equations: &SynapseEquations) -> impl Iterator<Item = usize> {
     (0..equations.params.len()).filter(|&item| matches!(equations.params[item].1, Value::Drawn(_)))
+}
+
+/// Those of the random numbers that a `routine` draws. Each form of a model numbers them otherwise, but in the same order.
+fn streams(routine: &Routine) -> BTreeSet<usize> {
+    routine
+        .slots
+        .iter()
+        .filter_map(|slot| if let Slot::Uniform(stream) = *slot { Some(stream) } else { None })
+        .collect()
 }
 
 impl Numbering {
@@ -62,6 +75,10 @@ impl Numbering {
             target: first_of_target..first_of_target + target.len(),
             shared_form_has_clock: compiled.shared.as_ref().is_none_or(|it| it.has_clock),
             target_variables: compiled.target_variables.len(),
+            carried: (0..compiled.source_variables.len())
+                .filter(|&it| compiled.source_variables[it].is_read_by_on_pre)
+                .collect(),
+            draws: streams(&compiled.events.on_pre).len(),
         }
     }
 
@@ -100,14 +117,25 @@ impl Numbering {
         self.target.end + 4..self.target.end + 4 + self.source.len()
     }
 
+    /// The columns for the source's own variables that its spike carries.
+    pub fn carried(&self) -> Range<usize> {
+        self.found_of_source().end..self.found_of_source().end + self.carried.len()
+    }
+
     /// The column for the target's own variable with this `index`.
     pub fn of_target(&self, index: usize) -> usize {
-        self.found_of_source().end + index
+        self.carried().end + index
+    }
+
+    /// The columns for the random numbers of `on_pre`.
+    pub fn draws(&self) -> Range<usize> {
+        let first = self.of_target(self.target_variables);
+        first..first + self.draws
     }
 
     /// How many columns there are.
     pub fn columns(&self) -> usize {
-        self.of_target(self.target_variables)
+        self.draws().end
     }
 
     fn column_of(&self, slot: Slot) -> Option<usize> {
@@ -115,11 +143,15 @@ impl Numbering {
             Slot::EventStep => Some(self.event_step()),
             Slot::Result => Some(self.result()),
             Slot::OfTarget(index) => Some(self.of_target(index)),
+            Slot::OfSource(index) => {
+                Some(self.carried().start + self.carried.iter().position(|&it| it == index)?)
+            }
             _ => self.of_slot(slot),
         }
     }
 
-    fn of_slot(&self, slot: Slot) -> Option<usize> {
+    /// The number of the value that a `slot` stands for.
+    pub fn of_slot(&self, slot: Slot) -> Option<usize> {
         match slot {
             Slot::State(nth) => {
                 let clocks = [self.clock, self.since_source(), self.since_target()];
@@ -189,6 +221,9 @@ impl Programs {
             |routine: &Routine| BoundProgram::new(level, routine, |slot| numbers.of_slot(slot));
         let has_effect = |it: &ColumnProgram| !it.plain.changed.is_empty() || it.plain.validity.is_some();
         let on_pre = ColumnProgram::new(level, &routines.on_pre, |slot| {
+            if let Slot::Uniform(stream) = slot {
+                return numbers.draws().nth(streams(&routines.on_pre).range(..stream).count());
+            }
             let number = numbers.column_of(slot)?;
             let is_found = is_shared && numbers.source.contains(&number);
             Some(if is_found {

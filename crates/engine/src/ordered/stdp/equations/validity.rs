@@ -138,7 +138,7 @@ impl PlasticSynapses {
         let (earliest, places) = (step_for(self.table.least_delay), event.place..event.place + 1);
         if earliest > now
             || !self.could_be_first(earliest, event.place)
-            || self.table.count_onto(&places) == 0
+            || !self.table.has_any_onto(event.place)
         {
             return;
         }
@@ -176,7 +176,7 @@ impl PlasticSynapses {
 
     /// Notes a fault in a `step`, if the neuron at a `place` is a target. What has this `name` in `post_update` or `post_event` is NaN.
     pub(in crate::ordered::stdp) fn note_invalid_target(&mut self, step: Step, place: usize, name: &str) {
-        if self.table.count_onto(&(place..place + 1)) > 0 {
+        if self.table.has_any_onto(place) {
             let kind = FaultKind::InvalidTargetValue { projection: self.number, name: name.into() };
             self.note_fault((step, self.table.neurons.start + place as NeuronId, kind));
         }

@@ -48,7 +48,7 @@ impl SharedByTargets {
     ) -> Self {
         let first = [&[f64::NEG_INFINITY][..], &form.target.initial, &form.target.initial].concat();
         let mut notes = EventValues::new(neurons, first.len(), !form.target.variables.is_empty());
-        (0..neurons).for_each(|place| notes.push(place, &first));
+        (0..neurons).for_each(|place| notes.push(place, first.iter().copied()));
         Self {
             rule: SharedRule::new(level, compiled, &form.target),
             common: form.ignores_delays.then(|| form.target.clone()),
@@ -86,7 +86,7 @@ impl SharedByTargets {
         );
         self.rule.run_statements(1, |variable, lanes| lanes.fill(carries[variable]));
         note[1..].iter_mut().zip(&self.rule.values).for_each(|(left, values)| *left = values.0[0]);
-        self.notes.push(place, &note);
+        self.notes.push(place, note.iter().copied());
         self.check(place, &note);
     }
 
@@ -126,10 +126,10 @@ impl SharedByTargets {
         rule.advance(places.len());
     }
 
-    /// A column with this `name`, which has the notes of some `places` through a step.
-    pub fn save(&self, name: &str, places: Range<usize>, through: f64) -> StateColumn {
+    /// A column with this `name`, which has the notes of some `places`, each `through` a step.
+    pub fn save(&self, name: &str, places: Range<usize>, through: impl Fn(usize) -> Step) -> StateColumn {
         let lists = places.map(|place| {
-            let notes = self.notes.of(place);
+            let (notes, through) = (self.notes.of(place), f64::from(through(place)));
             let later =
                 notes.chunks(self.notes.width).skip(1).filter(|note| note[Self::STEP] > through).count();
             &notes[..notes.len() - later * self.notes.width]

@@ -1,0 +1,152 @@
+"""Synapses that do more than pass spikes on: what the random scripts do not cover, and what they cost."""
+
+import ast
+import re
+import textwrap
+from pathlib import Path
+from typing import Any
+
+import brian2
+import numpy as np
+import pytest
+
+from ranvier.brian2 import NotSupportedError
+
+from .comparing import assert_as_in_brian, outcome_of, run_script
+
+GROUP = """
+G = NeuronGroup(
+    8, "dv/dt = (1.5 + 0.1*i - v + g + x)/(3*ms) : 1\\ndg/dt = -g/(2*ms) : 1\\nx : 1\\ny : 1",
+    threshold="v > 1", reset="v = 0", method="euler", name="G",
+)
+G.v = "i/N"
+seen = []
+"""
+NMDA = "'w : 1\\nds/dt = -s*(1 + s)/(9*ms) : 1 (clock-driven)\\nx_post = w*s : 1 (summed)', method='euler'"
+WIRED = "; S.connect(); S.w = '0.01*(1 + sin(i + 2*j))'"
+
+
+def model_of_last_run() -> Any:
+    return brian2.get_device().results.model
+
+
+@pytest.mark.parametrize(
+    ("lines", "stride"),
+    [
+        ("S = Synapses(G, G, 'w : 1\\nx_post = w*(v_pre - v_post) : 1 (summed)', on_pre='g += w')", 1),
+        (f"S = Synapses(G, G, {NMDA}, on_pre='s += 1; g += w', on_post='s *= 0.9', delay=0.5*ms)", 1),
+        (f"S = Synapses(G, G, {NMDA}, on_pre='s += 1; g += w*s')", 2),
+        ("S = Synapses(G, G, 'w : 1', on_pre='g += w*v_pre')", 1),
+        ("S = Synapses(G, G, 'w : 1', on_pre='g += w; w += 1e-3'); S.run_regularly('w *= 0.9', dt=2*ms)", 1),
+    ],
+    ids=["gap junctions", "NMDA", "passing on what is learnt", "a variable of the source", "a decay"],
+)
+def test_a_common_synapse_needs_no_neuron_and_no_idle_steps(lines: str, stride: int) -> None:
+    assert_as_in_brian(f"{GROUP}{lines}{WIRED}\nrun(9*ms); run(4*ms)")
+    model = model_of_last_run()
+    assert model.dt == pytest.approx(0.1 / stride)
+    assert [name for name in model.populations if "prompts" not in name] == ["G"]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "S = Synapses(G, G, 'w : 1', on_pre='g += w', on_post='w *= 0.9', delay={'post': ms})",
+        "S = Synapses(G, G, 'w : 1', on_pre={'a': 'g += w', 'b': 'w *= 0.9'}, delay={'a': ms})",
+        "S = Synapses(G, G, 'w : 1', on_pre='v += w', on_post='w = v/99')",
+        "S = Synapses(G, G, 'w : 1\\nz : 1 (linked)\\nk : integer', on_pre='g += w*z'); "
+        "S.z = linked_var(G, 'v', index='k')",
+    ],
+    ids=["a late on_post", "two delays", "reading what spikes add", "a linked variable"],
+)
+def test_a_synapse_beyond_the_engines_gives_what_brian_gives(lines: str) -> None:
+    assert_as_in_brian(f"{GROUP}{lines}{WIRED}\nM = StateMonitor(S, 'w', [9, 3])\nrun(9*ms); run(4*ms)")
+
+
+def test_brians_list_of_statements_whose_order_does_not_matter() -> None:
+    # That module cannot be imported without Brian's own marks for pytest.
+    text = (Path(brian2.__file__).parent / "tests/test_synapses.py").read_text()
+    [examples] = re.findall(r"(?ms)^permutation_analysis_good_examples = (.*?^\])", text)
+    refused = []
+    for example in ast.literal_eval(examples):
+        code = re.sub("_syn|_const|_shared", "", textwrap.dedent(example))
+        # With NumPy, Brian's `w = a; a += 1` adds to both, since they are one array.
+        code = code.replace("w = a\na +=", "w = abs(a)\na +=")
+        names = {it: sorted(set(re.findall(rf"(\w+)_{it}\b", example))) for it in ("pre", "post", "syn")}
+        models = {kind: "".join(f"{name} : 1\n" for name in own) for kind, own in names.items()}
+        models["syn"] += "x : 1 (shared)" * ("x_shared" in example)
+        groups = zip("ABS", names.values(), strict=True)
+        values = "; ".join(f"{group}.{name} = '0.5 + rand()'" for group, own in groups for name in own)
+        try:
+            assert_as_in_brian(f"""
+A, B = NeuronGroup(3, {models["pre"]!r}, threshold="True"), NeuronGroup(3, {models["post"]!r})
+S = Synapses(A, B, {models["syn"]!r}, on_pre={code!r}, namespace={{"c": 42}}); S.connect()
+{values}
+run(0.3*ms)""")
+        except NotSupportedError:
+            refused.append(code.strip())
+    assert refused == [f"v_pre = {it}\nw = v_pre" for it in "0cx"]
+
+
+def test_a_sum_over_a_rule_needs_no_list() -> None:
+    variables = run_script("""
+        G = NeuronGroup(400, "dv/dt = (x - v)/ms : 1\\nx : 1", method="euler"); G.v = "i % 2"
+        S = Synapses(G, G, "x_post = v_pre/100 : 1 (summed)")
+        S.connect(i="k for k in sample(N_pre, size=100)")
+        run(0.1*ms)
+    """)
+    synapses = variables["S"]
+    assert not brian2.get_device().rule_of(synapses).is_listed
+    np.testing.assert_allclose(variables["G"].x[:], np.bincount(synapses.j[:], synapses.i[:] % 2) / 100)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "mean", "variance"),
+    [
+        ("'dw/dt = xi/(0.1*ms)**0.5 : 1 (clock-driven)', method='euler'", 0, 20),
+        ("'w : 1', on_pre='w += rand()'", 10, 20 / 12),
+        ("'w : 1', on_post='w += randn()'", 0, 20),
+        ("'w : 1\\nr = rand() : 1 (constant over dt)', on_pre='w += r', on_post='w += r'", 20, 80 / 12),
+    ],
+)
+def test_each_synapse_draws_its_own_numbers(arguments: str, mean: float, variance: float) -> None:
+    ours = outcome_of(f"""G = NeuronGroup(100, "", threshold="True")
+S = Synapses(G, G, {arguments}); S.connect(); run(2*ms)""")["S.w"]
+    assert ours.mean() == pytest.approx(mean, abs=5 * np.sqrt(variance / ours.size))
+    assert ours.var() == pytest.approx(variance, rel=5 * np.sqrt(2 / ours.size))
+
+
+def test_a_draw_is_the_same_wherever_it_is_used() -> None:
+    ours = outcome_of("""
+        G = NeuronGroup(50, "a : 1\\nb : 1\\nc : 1\\nd : 1", threshold="True")
+        S = Synapses(G, G, "w : 1", on_pre="r = rand(); a += r; b += r; w += r"); S.connect(j="i")
+        T = Synapses(G, G, on_pre="r = rand(); c_pre += r; d_post += r"); T.connect(j="i")
+        run(2*ms)
+    """)
+    for one, other in ("G.a", "S.w"), ("G.b", "S.w"), ("G.c", "G.d"):
+        assert ours[one].std() > 0.5
+        np.testing.assert_allclose(ours[one], ours[other], rtol=1e-8)
+
+
+def test_a_rare_monitor_of_all_synapses_is_not_recorded_as_often_as_one_of_a_few() -> None:
+    assert_as_in_brian(f"""{GROUP}
+S = Synapses(G, G, "w : 1", on_pre="g += w; w += 1e-3"){WIRED}
+few, every = StateMonitor(S, "w", [9]), StateMonitor(S, "w", True, dt=1.3*ms, when="end")
+run(0.4*ms); run(20*ms)""")
+    assert brian2.get_device().results.weight_traces(variable="w_").weights.shape[1] == 1
+
+
+def test_code_with_a_function_in_python_runs_in_the_script() -> None:
+    assert_as_in_brian(f"""{GROUP}
+f = check_units(a=1, result=1)(lambda a: np.cumsum(a))
+G.run_regularly("x = 0.1*f(v)", dt=ms)
+H = NeuronGroup(3, "dv/dt = (2 + f(v))/(3*ms) : 1", threshold="v > 1", reset="v = f(v)/9", method="rk2")
+S = Synapses(G, H, "w : 1", on_pre="v += w", delay=ms){WIRED}
+M = SpikeMonitor(H)
+run(6*ms)""")
+
+
+def test_a_parameter_can_be_infinite_or_huge() -> None:
+    assert_as_in_brian(f"""{GROUP}
+G.y = [np.inf, -np.inf, 1e30, 0, 1, 2, 3, 4]; G.run_regularly("x = 1/(1 + exp(-y)) + int(y > 1e29)")
+run(3*ms); G.y = 0""")
