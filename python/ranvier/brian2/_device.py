@@ -10,7 +10,17 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from brian2 import Network, Synapses, check_units, have_same_dimensions, second, set_device
+from brian2 import (
+    Clock,
+    Network,
+    Synapses,
+    check_units,
+    get_device,
+    have_same_dimensions,
+    ms,
+    second,
+    set_device,
+)
 from brian2.codegen.runtime.numpy_rt import NumpyCodeObject
 from brian2.core.namespace import get_local_namespace
 from brian2.core.variables import VariableView
@@ -20,16 +30,24 @@ from brian2.utils.stringtools import get_identifiers
 
 import ranvier.launch as launch
 from ranvier._fronts import segments
-from ranvier._fronts.spelling import mixed
 from ranvier.brian2._code import TEMPLATES_OF_STEPS, Code
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._in_flight import Queue
-from ranvier.brian2._rules import Rule, new_stream, pairs_of, values_of_string
+from ranvier.brian2._random import NUMBERS
+from ranvier.brian2._rules import Rule, pairs_of, values_of_string
 from ranvier.brian2._running import NetworkRun
+from ranvier.brian2._stores import Stores
 from ranvier.brian2._translation import Translation
-from ranvier.errors import UsageError
+from ranvier.brian2._workers import worker_id
+from ranvier.errors import DifferentRunError, UsageError
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
+
+# The options of Brian's C++ mode that are only about compiling and about what the program prints.
+_OF_COMPILING = {
+    *("directory", "results_directory", "compile", "run", "debug", "clean", "with_output", "profile"),
+    *("additional_source_files", "direct_call", "run_args"),
+}
 
 
 class RanvierDevice(RuntimeDevice):
@@ -40,6 +58,8 @@ class RanvierDevice(RuntimeDevice):
 
     Attributes:
         on_access: Is told of each array that the script asks for while a run stands still.
+        command_options: Those of `python -m ranvier.brian2`, which hold whatever the script gives.
+        stores: Names the store of each simulation.
     """
 
     def __init__(self) -> None:
@@ -49,20 +69,52 @@ class RanvierDevice(RuntimeDevice):
         self._rules: WeakKeyDictionary[Any, Rule] = WeakKeyDictionary()
         self._simulation: Simulation | None = None
         self._simulation_key: object = None
-        self._segments: dict[str | None, int] = {}
-        self._first_store: str | None = None
+        self.build_options: dict[str, Any] = {}
+        self.command_options: dict[str, Any] = {}
+        self.stores, self._keeps_options = Stores(), False
         self._run: NetworkRun | None = None
 
-    def activate(self, build_on_run: bool = True, **options: Any) -> None:
-        """Take the options of `set_device`. Each `run` is simulated at once, whatever `build_on_run` is."""
-        for name in options.keys() & {"start_from", "change_at"}:
+    def activate(self, build_on_run: bool | None = None, **options: Any) -> None:
+        """Take the options of `set_device`. Each `run` is simulated at once, whatever `build_on_run` is.
+
+        `device.activate()`, and any activation after `reinit`, keeps the options that it does not name.
+        """
+        if NUMBERS.is_apart:
+            self.build(options.get("run", True), options.get("run_args"))
+            options = {name: it for name, it in options.items() if name not in _OF_COMPILING}
+        for name in sorted(options.keys() & {"start_from", "change_at"}):
             raise refusal(None, f"{name} would replace the state of Brian's objects", "use store and restore")
         if "directory" in options:
             raise UsageError("no code is compiled, so there is no directory; to keep the results, give `out`")
+        seed = options.pop("seed", None)
+        kept = self.build_options if self._keeps_options or build_on_run is None else {}
+        options = kept | options | self.command_options
         launch._sorted_out(self._of_simulation(options), options.get("out"))
-        super().activate(build_on_run, **options)
-        if options.get("seed") is not None:
-            self.seed(options["seed"])
+        super().activate(build_on_run is not False, **options)
+        self._keeps_options = False
+        if seed is not None:
+            self.seed(seed)
+
+    def reinit(self) -> None:
+        """Prepare for another simulation. A script for the C++ mode gets other noise, and the default dt."""
+        self._keeps_options = True
+        if NUMBERS.is_apart and get_device() is self:
+            NUMBERS.begin_program()
+            self.defaultclock = Clock(dt=0.1 * ms, name="defaultclock")
+
+    def seed(self, seed: int | None = None) -> None:
+        """Stand in for Brian's `seed`."""
+        NUMBERS.seed(seed)
+
+    def get_random_state(self) -> Any:
+        """Return what `store` keeps of the random numbers."""
+        with NUMBERS.in_numpy():
+            return super().get_random_state()
+
+    def set_random_state(self, state: Any) -> None:
+        """Bring that back."""
+        with NUMBERS.in_numpy():
+            super().set_random_state(state)
 
     @property
     def results(self) -> Run:
@@ -118,8 +170,14 @@ class RanvierDevice(RuntimeDevice):
         run = self._run = NetworkRun(self, network, duration, report, report_period)
         try:
             run.run(get_local_namespace(level + 3) if namespace is None else namespace)
+        except DifferentRunError:
+            raise self.stores.refusal() from None
         finally:
             self._run = None
+            # Another worker may be waiting for this store, to take the same run from it.
+            if self._simulation and self.build_options.get("out") is not None and worker_id():
+                self._simulation.close()
+                self._simulation_key = None
         self._last_run_time, self._last_run_completed_fraction = run.wall_s, run.completed
 
     def network_store(self, network: Any, *arguments: Any, **named: Any) -> None:
@@ -135,23 +193,16 @@ class RanvierDevice(RuntimeDevice):
 
     def simulate(self, translation: Translation) -> Simulation:
         """Begin the simulation of a model, on the processes of the last one if the options are the same."""
-        options, out = self._of_simulation(self.build_options), self.build_options.get("out")
-        folder = None if out is None else os.fspath(out)
+        options, model = self._of_simulation(self.build_options), translation.model
         if (key := (os.getpid(), options.copy())) != self._simulation_key:
             self._simulation, self._simulation_key = None, key
-        options |= {"trial": mixed(new_stream(), options.get("trial", 0)) if translation.draws else 0}
-        options |= {"progress": False}
-        number = self._segments[folder] = self._segments.get(folder, -1) + 1
-        store = segments.place_of(folder, number)
+        trial = NUMBERS.trial(options.get("trial", 0)) if translation.draws else 0
+        options |= {"trial": trial, "progress": False}
+        is_steered = bool(translation.timeline.schedule.scripted)
+        store = self.stores.next(self.build_options.get("out"), model, options, is_steered=is_steered)
         earlier, self._simulation = self._simulation, None
-        self._simulation = segments.begin(translation.model, store, options, earlier)
-        self._first_store = store if options.get("overwrite") and not number else None
+        self._simulation = segments.begin(model, store, options, earlier)
         return self._simulation
-
-    def note_commit(self) -> None:
-        """With `overwrite`, retire the other segments of an earlier script once the first is replaced."""
-        if self._first_store:
-            segments.retire_all_but(self._first_store)
 
     def synapses_connect(
         self,
@@ -238,9 +289,13 @@ class RanvierDevice(RuntimeDevice):
 
     def code_object(self, **arguments: Any) -> Any:
         """Keep the code of a step for its translation. Brian compiles any other."""
-        compile_for_numpy = partial(super().code_object, **arguments)
+        compile_for_numpy = partial(self._compiled, arguments)
         is_of_step = arguments["template_name"] in TEMPLATES_OF_STEPS
         return Code(arguments, compile_for_numpy) if is_of_step else compile_for_numpy()
+
+    def _compiled(self, arguments: dict[str, Any]) -> Any:
+        code = super().code_object(**arguments)
+        return _WithNumbersApart(code) if NUMBERS.is_apart else code
 
     def _refuse_during_a_run(self, call: str) -> None:
         if self._run:
@@ -261,16 +316,35 @@ class RanvierDevice(RuntimeDevice):
 
     @staticmethod
     def _of_simulation(options: dict[str, Any]) -> Any:
-        return {name: it for name, it in options.items() if name not in ("out", "seed")}
+        return {name: it for name, it in options.items() if name != "out"}
 
 
-class StandaloneDevice(Device):
-    """Takes the place of another device, and chooses Ranvier's when a script asks for that."""
+class StandIn(Device):
+    """Takes the place of one of Brian's devices, and chooses Ranvier's when a script asks for that.
 
-    def __init__(self, options: dict[str, Any]) -> None:
+    Args:
+        is_cpp: Whether it stands for the C++ mode.
+    """
+
+    def __init__(self, *, is_cpp: bool) -> None:
         super().__init__()
-        self._options = {name: it for name, it in options.items() if name != "seed"}
+        self._is_cpp = is_cpp
 
-    def activate(self, build_on_run: bool = True, **_: object) -> None:
-        """Switch to Ranvier. The other device's options are about compiling."""
-        set_device("ranvier", build_on_run, **self._options)
+    def activate(self, build_on_run: bool = True, **options: Any) -> None:
+        """Switch to Ranvier."""
+        NUMBERS.is_apart = self._is_cpp
+        set_device("ranvier", build_on_run, **(options if self._is_cpp else {}))
+
+
+class _WithNumbersApart:
+    """One of Brian's code objects, which leaves the script's random numbers alone when it is called."""
+
+    def __init__(self, code: Any) -> None:
+        self._code = code
+
+    def __call__(self, **arguments: Any) -> Any:
+        with NUMBERS.in_numpy():
+            return self._code(**arguments)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._code, name)

@@ -26,6 +26,7 @@ from ranvier import _connecting
 from ranvier.brian2._code import clock_of, parse, whole_group
 from ranvier.brian2._distributions import Distribution, distribution_of
 from ranvier.brian2._expressions import evaluate, is_known
+from ranvier.brian2._random import NUMBERS
 from ranvier.brian2._schedule import as_ms
 from ranvier.model import Model, Synapses
 
@@ -164,7 +165,7 @@ class Rule:
 
 def new_stream() -> int:
     """Return a key for random numbers of the ranks, which follows Brian's `seed` and `restore`."""
-    return int(np.random.randint(2**32))  # noqa: NPY002
+    return NUMBERS.stream()
 
 
 def order_by(major: NDArray[Any], minor: NDArray[Any]) -> Indices:

@@ -15,6 +15,7 @@ from ranvier.brian2._errors import refusal
 from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
+from ranvier.brian2._stores import Stores
 from ranvier.brian2._translation import Translation, check_objects
 from ranvier.brian2._wiring import Wiring
 from ranvier.simulation import Simulation
@@ -30,6 +31,7 @@ class Host(Protocol):
     """What a run needs of the device."""
 
     on_access: Callable[[Any], None] | None
+    stores: Stores
 
     @property
     def is_spread(self) -> bool:
@@ -40,9 +42,6 @@ class Host(Protocol):
 
     def simulate(self, translation: Translation) -> Simulation:
         """Begin the simulation of a model."""
-
-    def note_commit(self) -> None:
-        """Take note that this simulation has been committed."""
 
     def is_viewed(self, array: Any) -> bool:
         """Tell whether the script holds an array's memory, and so could use it without asking the device."""
@@ -168,7 +167,7 @@ class NetworkRun:
         segment, self._segment = self._segment, None
         if segment and not segment.has_failed:
             segment.finish()
-            self._host.note_commit()
+            self._host.stores.note_commit()
 
     def _pause_for(self, scripted: Any) -> None:
         host, segment = self._host, self._segment

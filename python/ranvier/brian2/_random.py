@@ -1,0 +1,97 @@
+"""Where the device gets its random numbers.
+
+In Brian's default mode they come from NumPy's global generator, which the script shares. A script for the
+C++ mode expects a generator apart from NumPy's, which begins anew for each program. In both, a worker gets
+noise of its own unless it sets a seed itself.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import secrets
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from ranvier._fronts.spelling import mixed
+from ranvier.brian2._workers import is_starting, worker_id
+
+# ruff: noqa: NPY002
+
+
+class RandomNumbers:
+    """The generators of one process.
+
+    Attributes:
+        is_apart: Whether the device leaves NumPy's numbers alone, as the C++ mode does.
+    """
+
+    def __init__(self) -> None:
+        self.is_apart = False
+        self._seed, self._programs = secrets.randbits(128), 0
+        # Whether the present program of this process has set the seed, and has not only inherited it.
+        self._is_seeded_here = False
+        self._state_apart: Any = None
+        self._numpys_mark: object = object()
+
+    def seed(self, seed: int | None) -> None:
+        """Do what Brian's `seed` does."""
+        self._seed, self._state_apart = secrets.randbits(128) if seed is None else int(seed), None
+        self._is_seeded_here = True
+        if not self.is_apart:
+            np.random.seed(seed)
+        if is_starting():
+            self.inherit()
+
+    def seed_all_processes(self, seed: int) -> None:
+        """Take a seed that each worker of the script gets too."""
+        self.seed(seed)
+        self.inherit()
+
+    def inherit(self) -> None:
+        """Take note that other processes have the same generators."""
+        self._is_seeded_here, self._state_apart = False, None
+        # A generator forgets its `seed_seq` when it is seeded. So this also notices `numpy.random.seed`.
+        state, generator = np.random.get_state(legacy=False), type(np.random.get_bit_generator())()
+        np.random.set_bit_generator(generator)
+        np.random.set_state(state)
+        self._numpys_mark = generator.seed_seq
+
+    def begin_program(self) -> None:
+        """Turn to other numbers, as the next program of the C++ mode would."""
+        self._is_seeded_here, self._state_apart, self._programs = False, None, self._programs + 1
+
+    @contextlib.contextmanager
+    def in_numpy(self) -> Iterator[None]:
+        """Have NumPy's global generator give the device's numbers, since Brian's code draws from that."""
+        if not self.is_apart:
+            yield
+            return
+        if self._state_apart is None:
+            place = () if self._is_seeded_here else (self._programs, worker_id())
+            key = [mixed(word, self._seed, place) for word in range(4)]
+            self._state_apart = np.random.RandomState(key).get_state()
+        scripts = np.random.get_state()
+        np.random.set_state(self._state_apart)
+        self.is_apart = False
+        try:
+            yield
+        finally:
+            self.is_apart, self._state_apart = True, np.random.get_state()
+            np.random.set_state(scripts)
+
+    def stream(self) -> int:
+        """Return a key for random numbers of the ranks, which follows Brian's `seed` and `restore`."""
+        with self.in_numpy():
+            return int(np.random.randint(2**32))
+
+    def trial(self, given: int) -> int:
+        """Return the key for the noise of a run, from the option of that name."""
+        is_inherited = not self.is_apart and np.random.get_bit_generator().seed_seq is self._numpys_mark
+        return mixed(self.stream(), given, *(worker_id() if is_inherited else ()))
+
+
+NUMBERS = RandomNumbers()
+os.register_at_fork(after_in_child=NUMBERS.inherit)

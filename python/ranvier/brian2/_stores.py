@@ -1,0 +1,71 @@
+"""Which store below `out` each simulation of a script gets."""
+
+from __future__ import annotations
+
+import hashlib
+from collections import Counter
+from typing import Any
+
+from ranvier import _command
+from ranvier._fronts import segments
+from ranvier._tree import to_json
+from ranvier.brian2._workers import worker_id
+from ranvier.errors import DifferentRunError
+from ranvier.model import Model
+
+
+class Stores:
+    """Names stores so that a script finds its own again when it is launched again.
+
+    The main process counts its segments. A pool hands out its tasks in no fixed order, so the store of a
+    worker is named after what it simulates.
+    """
+
+    def __init__(self) -> None:
+        self._counts, self._suffix = Counter[str](), ""
+        self._last: str | None = None
+        self._replaces_others = False
+
+    def next(self, out: Any, model: Model, options: dict[str, Any], *, is_steered: bool) -> str | None:
+        """Return the next store, and change the simulation's `options` as that needs.
+
+        Args:
+            out: The script's option. Without it the store is a temporary one.
+            model: What is simulated.
+            options: Those of the simulation.
+            is_steered: Whether the script can give it input that the model does not have.
+        """
+        self._last, self._replaces_others = None, False
+        if out is None:
+            return None
+        folder = _command.location(out).rstrip("/")
+        number = self._counts[folder]
+        self._counts[folder] += 1
+        if not (worker := worker_id()):
+            self._last = f"{segments.place_of(folder, number)}{self._suffix}"
+            self._replaces_others = bool(options.get("overwrite")) and not number
+            return self._last
+        key = [model._tree, options["trial"]]
+        if is_steered:
+            # Two tasks may have one model and other input, and may change places in the next launch.
+            key += [worker, number]
+            options["overwrite"] = True
+        self._last = f"{folder}/worker-{hashlib.sha256(to_json(key).encode()).hexdigest()[:16]}"
+        return self._last
+
+    def note_commit(self) -> None:
+        """With `overwrite`, retire the other segments of an earlier script once the first is replaced."""
+        if self._last and self._replaces_others:
+            segments.retire_all_but(self._last)
+
+    def note_interruption(self, time_ms: float) -> None:
+        """Keep later segments from the places of those that follow when the script is not interrupted."""
+        self._suffix = f"-from-{time_ms:.12g}ms"
+
+    def refusal(self) -> DifferentRunError:
+        """Return the error for a store with another run. The engine's would quote the translation."""
+        return DifferentRunError(
+            f"{self._last} holds a different run: the script, its values, its random numbers or the version "
+            "of Ranvier differ. To resume it, run the script that made it with the same seed. Otherwise give "
+            "another `out`, or retire it with overwrite=True in set_device or --overwrite on the command line"
+        )
