@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
+from numpy.random.mtrand import get_bit_generator, set_bit_generator
 
 from ranvier._fronts.spelling import mixed
 from ranvier.brian2._workers import is_starting, worker_id
@@ -54,8 +55,8 @@ class RandomNumbers:
         """Take note that other processes have the same generators."""
         self._is_seeded_here, self._state_apart = False, None
         # A generator forgets its `seed_seq` when it is seeded. So this also notices `numpy.random.seed`.
-        state, generator = np.random.get_state(legacy=False), type(np.random.get_bit_generator())()
-        np.random.set_bit_generator(generator)
+        state, generator = np.random.get_state(legacy=False), type(get_bit_generator())()
+        set_bit_generator(generator)
         np.random.set_state(state)
         self._numpys_mark = generator.seed_seq
 
@@ -89,7 +90,7 @@ class RandomNumbers:
 
     def trial(self, given: int) -> int:
         """Return the key for the noise of a run, from the option of that name."""
-        is_inherited = not self.is_apart and np.random.get_bit_generator().seed_seq is self._numpys_mark
+        is_inherited = not self.is_apart and get_bit_generator().seed_seq is self._numpys_mark
         return mixed(self.stream(), given, *(worker_id() if is_inherited else ()))
 
 

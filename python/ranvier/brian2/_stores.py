@@ -36,7 +36,7 @@ class Stores:
             is_steered: Whether the script can give it input that the model does not have.
         """
         self._last, self._replaces_others = None, False
-        if out is None:
+        if not out:
             return None
         folder = _command.location(out).rstrip("/")
         number = self._counts[folder]
