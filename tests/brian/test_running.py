@@ -168,7 +168,7 @@ def test_synapses_that_are_switched_on_do_not_get_the_spikes_on_their_way() -> N
     assert_as_in_brian(f"""{LARGE}
 A = Synapses(G, G, on_pre="v += 0.01", delay=2*ms); A.connect(j="N_post - 1 - i")
 B = Synapses(G, G, {STDP}, delay=1*ms); B.connect("abs(i - j) == 300"); B.w = 0.02; B.active = False
-run(5*ms); B.active = True; run(5*ms)""")
+run(5*ms); B.active = True; run(0.3*ms); run(0.4*ms); run(5*ms)""")
 
 
 @pytest.mark.parametrize(

@@ -4,14 +4,16 @@ from __future__ import annotations
 
 import ast
 import copy
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property
+from itertools import groupby
 from typing import Any
 
 import numpy as np
-from brian2 import DEFAULT_FUNCTIONS, BinomialFunction, Clock, Function, Subgroup, TimedArray
+from brian2 import DEFAULT_FUNCTIONS, BinomialFunction, Clock, Function, Subgroup, TimedArray, prefs
+from brian2.codegen.optimisation import optimise_statements
 from brian2.codegen.translation import make_statements
-from brian2.core.variables import ArrayVariable, Constant
+from brian2.core.variables import ArrayVariable, AuxiliaryVariable, Constant
 from brian2.utils.stringtools import get_identifiers
 
 from ranvier.brian2._errors import NotSupportedError, refusal
@@ -48,12 +50,20 @@ class Code:
         self._text = arguments["abstract_code"][None]
         self._unconditional = arguments["override_conditional_write"] or ()
         self._summed = (arguments["template_kwds"] or {}).get("_target_var")
+        # Whether it sets the variables that are `(constant over dt)`.
+        self._is_of_subexpressions = f"{self.owner.name}_subexpression_update" in arguments["name"]
         self._compile_for_numpy = compile_for_numpy
 
     @cached_property
     def statements(self) -> list[Any]:
         """Brian's `Statement`s in their order, with subexpressions spelt out and simplified as in Brian."""
-        scalar, vector = make_statements(self._text, self.variables, np.float64, optimise=True)
+        plain = make_statements(self._text, self.variables, np.float64, optimise=False)
+        scalar, vector = (list(self._sorted(it)) for it in plain)
+        if prefs.codegen.loop_invariant_optimisations:
+            temporaries = {
+                it.var: AuxiliaryVariable(it.var, dtype=it.dtype, scalar=it.scalar) for it in scalar + vector
+            }
+            scalar, vector = optimise_statements(scalar, vector, temporaries | dict(self.variables))
         return [*scalar, *vector]
 
     @cached_property
@@ -149,6 +159,24 @@ class Code:
         )
         return refusal(self.owner, problem, "copy that variable with run_regularly, and use the copy")
 
+    def _sorted(self, statements: list[Any]) -> Iterator[Any]:
+        """Brian writes noises and subexpressions in the order of a set, which differs between launches."""
+        reads = {it: get_identifiers(it.expr) for it in statements}
+
+        def needs(later: Any, earlier: Any) -> bool:
+            return earlier.var in reads[later] or later.var in reads[earlier] or earlier.var == later.var
+
+        def keeps_place(statement: Any) -> bool:
+            return self.is_array(statement.var) and not self._is_of_subexpressions
+
+        for is_in_place, stretch in groupby(statements, key=keeps_place):
+            own = list(stretch)
+            before = {it: {its for its in own[:nth] if needs(it, its)} for nth, it in enumerate(own)}
+            while before:
+                ready = [it for it, needed in before.items() if needed.isdisjoint(before)]
+                yield (chosen := ready[0] if is_in_place else min(ready, key=lambda it: it.var))
+                del before[chosen]
+
     def _draws(self, statement: Any) -> bool:
         functions = (self.variables.get(it) for it in get_identifiers(statement.expr))
         return any(isinstance(it, Function) and not it.stateless for it in functions)
@@ -169,7 +197,9 @@ class Code:
     def before_run(self) -> None:
         """Have Brian raise its errors for wrong statements, and for synapses that were never connected."""
         _ = self.statements
-        if self.template == "synapses_push_spikes" and not self.owner.synapses._connect_called:
+        synapses = self.owner.synapses if self.template == "synapses_push_spikes" else None
+        # Synapses may also have come from `restore`.
+        if synapses is not None and not synapses._connect_called and not len(synapses):
             self.owner.initialise_queue()
 
     def after_run(self) -> None:

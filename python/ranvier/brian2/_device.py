@@ -26,18 +26,20 @@ from brian2.core.namespace import get_local_namespace
 from brian2.core.variables import VariableView
 from brian2.devices.device import Device, RuntimeDevice
 from brian2.equations.unitcheck import check_units_statements
+from brian2.synapses.synapses import SynapticPathway
 from brian2.utils.stringtools import get_identifiers
 
 import ranvier.launch as launch
 from ranvier._fronts import segments
 from ranvier.brian2._code import TEMPLATES_OF_STEPS, Code
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._in_flight import Queue
+from ranvier.brian2._in_flight import Queue, fill
 from ranvier.brian2._random import NUMBERS
 from ranvier.brian2._rules import Rule, pairs_of, values_of_string
 from ranvier.brian2._running import NetworkRun
 from ranvier.brian2._stores import Stores
 from ranvier.brian2._translation import Translation
+from ranvier.brian2._wiring import fit_delays
 from ranvier.brian2._workers import worker_id
 from ranvier.errors import DifferentRunError, UsageError
 from ranvier.reading import Run
@@ -72,6 +74,7 @@ class RanvierDevice(RuntimeDevice):
         self.build_options: dict[str, Any] = {}
         self.command_options: dict[str, Any] = {}
         self.stores, self._keeps_options = Stores(), False
+        self._misleading_name: str | None = None
         self._run: NetworkRun | None = None
 
     def activate(self, build_on_run: bool | None = None, **options: Any) -> None:
@@ -121,6 +124,11 @@ class RanvierDevice(RuntimeDevice):
         """The store of the last `run`, as Ranvier reads it."""
         if self._simulation is None:
             raise UsageError("nothing has been simulated yet; call `run` first")
+        if name := self._misleading_name:
+            raise UsageError(
+                f"the store numbers groups without a name anew, and its {name} is not the script's; "
+                "give each group a `name`"
+            )
         if self._run:
             self._run.catch_up()
         return self._simulation.results
@@ -129,6 +137,11 @@ class RanvierDevice(RuntimeDevice):
     def is_spread(self) -> bool:
         """Whether several machines take part."""
         return bool(self.build_options.get("machines", 1) > 1)
+
+    @property
+    def keeps_results(self) -> bool:
+        """Whether the script has given `out`."""
+        return bool(self.build_options.get("out"))
 
     def close(self) -> None:
         """End the processes, which otherwise stay for the next `run`."""
@@ -175,7 +188,7 @@ class RanvierDevice(RuntimeDevice):
         finally:
             self._run = None
             # Another worker may be waiting for this store, to take the same run from it.
-            if self._simulation and self.build_options.get("out") is not None and worker_id():
+            if self._simulation and self.keeps_results and worker_id():
                 self._simulation.close()
                 self._simulation_key = None
         self._last_run_time, self._last_run_completed_fraction = run.wall_s, run.completed
@@ -184,12 +197,17 @@ class RanvierDevice(RuntimeDevice):
         """Stand in for `Network.store`, which a `network_operation` may call."""
         if self._run:
             self._run.catch_up()
+        # The state has the list of all synapses, and so the queues' fingerprints have to be of that.
+        for synapses in (it for it in network.sorted_objects if isinstance(it, Synapses)):
+            self._bring_up_to_date(synapses.variables["N"])
         Network.store.original_function(network, *arguments, **named)
 
     def network_restore(self, network: Any, *arguments: Any, **named: Any) -> None:
         """Stand in for `Network.restore`."""
         self._refuse_during_a_run("restore")
         Network.restore.original_function(network, *arguments, **named)
+        for pathway in (it for it in network.sorted_objects if isinstance(it, SynapticPathway)):
+            fit_delays(pathway)
 
     def simulate(self, translation: Translation) -> Simulation:
         """Begin the simulation of a model, on the processes of the last one if the options are the same."""
@@ -200,6 +218,8 @@ class RanvierDevice(RuntimeDevice):
         options |= {"trial": trial, "progress": False}
         is_steered = bool(translation.timeline.schedule.scripted)
         store = self.stores.next(self.build_options.get("out"), model, options, is_steered=is_steered)
+        renamed = (it.group.name for it in translation.populations.values() if it.name != it.group.name)
+        self._misleading_name = next((it for it in renamed if it in model.populations), None)
         earlier, self._simulation = self._simulation, None
         self._simulation = segments.begin(model, store, options, earlier)
         return self._simulation
@@ -220,14 +240,15 @@ class RanvierDevice(RuntimeDevice):
         self._refuse_during_a_run("connect")
         arguments = {"condition": condition, "i": i, "j": j, "p": p, "n": n}
         namespace = get_local_namespace(level + 2) if namespace is None else namespace
-        pairs = None if synapses._connect_called else pairs_of(synapses, arguments, namespace)
+        # Synapses may also have come from `restore`.
+        is_first = not (synapses._connect_called or len(synapses))
+        pairs = pairs_of(synapses, arguments, namespace) if is_first else None
         if pairs is None:
             connect = Synapses.connect.original_function
             connect(synapses, **arguments, skip_if_invalid=skip_if_invalid, namespace=namespace)
             return
         synapses._connect_called, rule = True, Rule(synapses, pairs)
-        counts = (synapses.variables[it] for it in ("N", "N_incoming", "N_outgoing"))
-        self._rules |= dict.fromkeys([*synapses._registered_variables, *counts], rule)
+        self._rules |= dict.fromkeys(rule.arrays, rule)
 
     def rule_of(self, synapses: Any) -> Rule | None:
         """Return the rule of a `Synapses` object, if it has one."""
@@ -309,7 +330,7 @@ class RanvierDevice(RuntimeDevice):
         on_access = self.on_access
         if (rule := self._rules.get(array)) and not rule.is_listed:
             self.on_access = None
-            rule.list()
+            fill(rule)
             self.on_access = on_access
         if on_access:
             on_access(array)

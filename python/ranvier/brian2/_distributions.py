@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 # The engine's draws end within so many deviations of the mean.
 _NORMAL_REACH = 5.5
@@ -43,6 +44,23 @@ class Distribution(NamedTuple):
         low, high = sorted(it * factor + offset for it in (self.low, self.high))
         middle, width = self.middle * factor + offset, self.width * abs(factor)
         return self._replace(middle=middle, width=width, low=low, high=high)
+
+    def rounding_to(self, steps: NDArray[np.float64], step: float) -> NDArray[np.float64]:
+        """Draw a value for each of these multiples of a `step`, among those that are nearest to it."""
+        random, (least, most) = np.random.default_rng(self.stream), self.extremes
+        reach = self.width * (_NORMAL_REACH if self.is_normal else 1)
+        # The margin keeps a value with its step when it is rounded again.
+        lower, upper = (steps - 0.499999) * step, (steps + 0.499999) * step
+        # The steps at the bounds also have all that is clipped.
+        low = np.where(lower <= least, self.middle - reach, lower)
+        high = np.where(upper >= most, self.middle + reach, upper)
+        likeliest, values = np.clip(self.middle, low, high), np.empty(len(steps))
+        left = np.arange(len(steps))
+        while len(left):
+            values[left] = low[left] + random.random(len(left)) * (high - low)[left]
+            excess = (values[left] - self.middle) ** 2 - (likeliest[left] - self.middle) ** 2
+            left = left[random.random(len(left)) > np.exp(-self.is_normal * excess / (2 * self.width**2))]
+        return np.clip(np.clip(values, least, most), lower, upper)
 
     def to_tree(self) -> dict[str, Any]:
         """Spell it for a model."""

@@ -14,6 +14,7 @@ from ranvier.brian2._bounds import bound_on_additions
 from ranvier.brian2._code import SOURCE, TARGET
 from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._learning import LearningRule
+from ranvier.brian2._names import name_in_model
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import Receptors, Sum
 from ranvier.brian2._rules import order_by, ranks_among_equals
@@ -119,7 +120,7 @@ class PlasticSynapses:
             if isinstance(receptor, Sum) and passed:
                 passed, receptor = form("{} / {}", passed, receptor.scale), receptor.name
             definition = self._learning.synapse_model(
-                f"{self.synapses.name}_model{nth}", passed, from_weights, with_sums=not nth
+                f"{name_in_model(self.synapses)}_model{nth}", passed, from_weights, with_sums=not nth
             )
             self._copies.append([])
             for delay, rows in parts:
@@ -134,7 +135,7 @@ class PlasticSynapses:
                     wiring.rule.connect(model, keys | {"synapse_model": definition.name}, own)
                 else:
                     pairs = FromArrays(wiring.neurons(SOURCE)[rows], wiring.neurons(TARGET)[rows])
-                    source, target = (wiring.group(it).name for it in (SOURCE, TARGET))
+                    source, target = (name_in_model(wiring.group(it)) for it in (SOURCE, TARGET))
                     others = (it for it in self._unlike.items() if it[0] not in from_weights)
                     initial = {name: values[rows].astype(np.float64) for name, values in others}
                     model.connect(source, target, pairs, synapse_model=definition, initial=initial, **keys)
@@ -173,7 +174,7 @@ class PlasticSynapses:
         values, model = np.empty(len(rows)), simulation.model
         for place, columns in self._projections_of(rows):
             source, target = (
-                model.populations[self._wiring.group(it).name][
+                model.populations[name_in_model(self._wiring.group(it))][
                     np.unique(self._wiring.neurons(it)[rows[columns]])
                 ]
                 for it in (SOURCE, TARGET)
@@ -224,7 +225,7 @@ class PlasticSynapses:
         """Return where some synapses are among those that the engine has `found` in their projection."""
         sources, targets = (
             self._wiring.neurons(it)[rows].astype(np.int64)
-            + model.populations[self._wiring.group(it).name].first
+            + model.populations[name_in_model(self._wiring.group(it))].first
             for it in (SOURCE, TARGET)
         )
         return np.searchsorted(found.target.astype(np.int64) << 32 | found.source, targets << 32 | sources)

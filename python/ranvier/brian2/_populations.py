@@ -18,6 +18,7 @@ from ranvier.brian2._code import ALL, clock_of
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator
 from ranvier.brian2._links import Link
+from ranvier.brian2._names import name_in_model
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._tasks import Task
 from ranvier.brian2._terms import Program, Term, both, choice, form, number, variable
@@ -64,7 +65,7 @@ class Population:
     def __init__(
         self, group: Any, timeline: Timeline, changing: set[Any], population_of: Callable[[Any], Population]
     ) -> None:
-        self.group, self.name, self.size = group, str(group.name), len(group)
+        self.group, self.name, self.size = group, name_in_model(group), len(group)
         self._timeline, self._changing, self.program = timeline, changing, Program()
         self.program.equations.append("index = t_in_timesteps : 1 (constant over dt)")
         self.state: dict[Any, str] = {}
@@ -219,16 +220,16 @@ class Population:
     def probe(self, monitor: Any, names: list[str], neurons: Indices) -> dict[str, Probe]:
         """Record these of a monitor's variables where it stands in the schedule."""
         seen, _ = self._statements(monitor)
-        return {name: self._probe(monitor, seen[f"_to_record_{name}"], neurons) for name in names}
+        return {name: self._probe(monitor, name, seen[f"_to_record_{name}"], neurons) for name in names}
 
     def probe_event(self, monitor: Any, neurons: Indices) -> Probe:
         """Record in each step whether the event of a monitor has happened."""
-        return self._probe(monitor, self._flag(monitor.event), neurons)
+        return self._probe(monitor, f"had_{monitor.event}", self._flag(monitor.event), neurons)
 
     def add_to(self, model: Model) -> None:
-        """Add the population, and any source that it needs for its given spikes."""
-        indices, neurons = (np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes))
-        if len(indices) and not (self._values or self._receptors or self._fires):
+        """Add the population."""
+        indices, neurons = self._all_given_spikes()
+        if len(indices) and self._is_passive():
             trains = self._trains(indices, neurons, self.size)
             model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
             return
@@ -256,13 +257,19 @@ class Population:
         )
         for probe in self._probes:
             population[probe.neurons].record(probe.name, interval=probe.interval * model.dt)
-        if len(indices):
+
+    def add_sources_to(self, model: Model) -> None:
+        """Add its links, and the source that prompts its given spikes, once the model has all populations."""
+        for link in self.links:
+            link.add_to(model)
+        indices, neurons = self._all_given_spikes()
+        if len(indices) and not self._is_passive():
             prompted, sources = np.unique(neurons, return_inverse=True)
             source = model.add_spike_source(
                 f"{self.name} prompts", self._trains(indices - 1, sources, len(prompted)), record_spikes=False
             )
             pairs = FromArrays(np.arange(len(prompted)), prompted)
-            model.connect(source, population, pairs, weight=1, delay=model.dt, receptor="prompt")
+            model.connect(source, self.name, pairs, weight=1, delay=model.dt, receptor="prompt")
 
     def whole_tables(self) -> dict[str, Sampled]:
         """Return its tables by their paths in the model.
@@ -293,6 +300,13 @@ class Population:
             held[: len(neurons)], held[-1] = neurons, len(neurons)
         else:
             held[:] = values[: len(held)]
+
+    def _all_given_spikes(self) -> list[Indices]:
+        return [np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes)]
+
+    def _is_passive(self) -> bool:
+        """Tell whether it does nothing but fire any given spikes."""
+        return not (self._values or self._receptors or self._fires)
 
     def _trains(self, indices: Indices, neurons: Indices, size: int) -> list[list[float]]:
         order = np.argsort(neurons, kind="stable")
@@ -377,8 +391,8 @@ class Population:
             self.program.declare(self.state[array], is_shared=array.scalar)
         return self.state[array]
 
-    def _probe(self, monitor: Any, value: Term, neurons: Indices) -> Probe:
-        schedule, name = self._timeline.schedule, f"probe{len(self._probes)}"
+    def _probe(self, monitor: Any, subject: str, value: Term, neurons: Indices) -> Probe:
+        schedule, name = self._timeline.schedule, f"{subject}_in_{name_in_model(monitor)}"
         self.program.declare(name)
         self._values[name] = choice(self.gate(monitor), value, Term(f"previous({name})"))
         self._probes.append(Probe(name, neurons, schedule.stride * schedule.period(monitor.clock)))

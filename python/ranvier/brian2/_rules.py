@@ -26,6 +26,7 @@ from ranvier import _connecting
 from ranvier.brian2._code import clock_of, parse, whole_group
 from ranvier.brian2._distributions import Distribution, distribution_of
 from ranvier.brian2._expressions import evaluate, is_known
+from ranvier.brian2._names import name_in_model
 from ranvier.brian2._random import NUMBERS
 from ranvier.brian2._schedule import as_ms
 from ranvier.model import Model, Synapses
@@ -37,12 +38,17 @@ _FEWEST_IN_A_RULE = 20_000
 
 
 class Pairs(NamedTuple):
-    """A rule between some neurons of two whole groups."""
+    """A rule between some neurons of two whole groups.
+
+    Attributes:
+        is_by_target: Whether Brian makes these synapses target by target, and not source by source.
+    """
 
     sources: Indices
     targets: Indices
     rule: rules.Rule
     allow_autapses: bool = True
+    is_by_target: bool = False
 
     @property
     def expected(self) -> float:
@@ -63,16 +69,22 @@ class Rule:
     """All synapses of one `Synapses` object.
 
     Attributes:
+        arrays: Those of the object's arrays that it fills.
         is_listed: Whether Brian's arrays have them by now.
         values: Until then, the value that all have in an array, or its distribution. The default is 0.
-        delay_grid_s: The step to which a run has rounded delays that the ranks draw.
+        delay_grid_s: The step in which the ranks draw its delays.
         learnt: For an array that a run has changed, what reads its values, by target and then by source.
     """
 
     def __init__(self, synapses: Any, pairs: Pairs) -> None:
-        self._synapses, self._pairs = weakref.proxy(synapses), pairs
-        self._ends = [(it.name, len(it)) for it in map(whole_group, (synapses.source, synapses.target))]
-        self.stream = new_stream()
+        # The script may keep an array, such as `S.w`, and drop the object. So listing needs only the arrays.
+        self._synapses, self._pairs, self._clock = weakref.ref(synapses), pairs, synapses.source.clock
+        counts = (synapses.variables[it] for it in ("N", "N_incoming", "N_outgoing"))
+        self.arrays = weakref.WeakSet([*synapses._registered_variables, *counts])
+        source, target = whole_group(synapses.source), whole_group(synapses.target)
+        self._ends = [("a", len(source)), ("a" if source.id == target.id else "b", len(target))]
+        self._stops = {"N_outgoing": synapses.source.stop, "N_incoming": synapses.target.stop}
+        self.stream = 0 if isinstance(pairs.rule, rules.AllToAll | rules.OneToOne) else new_stream()
         self.is_listed, self._checksum = False, 0
         self.values: weakref.WeakKeyDictionary[Any, float | Distribution] = weakref.WeakKeyDictionary()
         self.delay_grid_s: float | None = None
@@ -83,7 +95,12 @@ class Rule:
     @property
     def holds(self) -> bool:
         """Whether it still describes the synapses. The script may have added others."""
-        return not self.is_listed or self._checksum == checksum_of_pairs(self._synapses)
+        return not self.is_listed or self._checksum == checksum_of_pairs(self._synapses())
+
+    @property
+    def pathways(self) -> list[Any]:
+        """Those of its object, if that is still there."""
+        return [] if (synapses := self._synapses()) is None else [*synapses._pathways]
 
     def give(self, array: Any, values: float | Distribution) -> None:
         """Set an array for all synapses, before they are listed."""
@@ -100,10 +117,15 @@ class Rule:
 
     def connect(self, model: Model, keys: dict[str, Any], own: dict[str, Any] | None = None) -> None:
         """Add its projection to a model, with these further keys and perhaps a synapse model of its own."""
+        synapses: Any = self._synapses()
+        names = [name_in_model(whole_group(it)) for it in (synapses.source, synapses.target)]
+        self._connect(model, names, keys, own)
+
+    def _connect(self, model: Model, names: list[str], keys: dict[str, Any], own: Any = None) -> None:
         pairs = self._pairs
         source, target = (
             model.populations[name][_part(neurons)]
-            for (name, _), neurons in zip(self._ends, (pairs.sources, pairs.targets), strict=True)
+            for name, neurons in zip(names, (pairs.sources, pairs.targets), strict=True)
         )
         drawn = {key: it for key, it in keys.items() if isinstance(it, Distribution)}
         streams = {"pairs": self.stream} | {key: it.stream for key, it in drawn.items()}
@@ -118,21 +140,28 @@ class Rule:
             keys["allow_multapses"] = False
         _connecting.connect(model, source, target, pairs.rule, keys, own=own)
 
-    def list(self) -> None:
+    def fill(self) -> None:
         """Fill Brian's arrays with the synapses that the ranks draw, in the order that Brian would give."""
-        self.is_listed, synapses = True, self._synapses
+        self.is_listed = True
         drawn, (source, target) = self._drawn(), self._ends
         sources, targets = (
             drawn.source.astype(np.int32),
             drawn.target.astype(np.int32) - (0 if source == target else source[1]),
         )
-        is_by_target = isinstance(self._pairs.rule, rules.FixedIndegree)
-        order = order_by(targets, sources) if is_by_target else order_by(sources, targets)
-        synapses._resize(len(order))
-        synapses.variables["_synaptic_pre"].set_value(sources[order])
-        synapses.variables["_synaptic_post"].set_value(targets[order])
-        synapses._update_synapse_numbers(0)
-        self._checksum = checksum_of_pairs(synapses)
+        order = order_by(targets, sources) if self._pairs.is_by_target else order_by(sources, targets)
+        ends = {"_synaptic_pre": sources[order], "_synaptic_post": targets[order]}
+        for array in list(self.arrays):
+            if array.name == "N":
+                array.set_value(len(order))
+            elif stop := self._stops.get(array.name):
+                array.resize(stop)
+                array.set_value(
+                    np.bincount(sources if array.name == "N_outgoing" else targets, minlength=stop)
+                )
+            else:
+                array.resize(len(order))
+                array.set_value(ends.get(array.name, 0))
+        self._checksum = _checksum(*ends.values())
         for array, value in self.values.items():
             if not isinstance(value, Distribution):
                 array.set_value(value)
@@ -147,17 +176,17 @@ class Rule:
     def _values_from(self, distribution: Distribution, *, is_delay: bool) -> NDArray[np.float64]:
         if not is_delay:
             return self._drawn(weight=distribution.mapped(1 / distribution.unit)).weight * distribution.unit
-        step_s = self.delay_grid_s = self.delay_grid_s or float(self._synapses.source.clock.dt_)
+        step_s = self.delay_grid_s = self.delay_grid_s or float(self._clock.dt_)
         step_ms = as_ms(step_s)
         delays = self._drawn(step_ms, delay=distribution.mapped(1e3, step_ms)).delay
-        return (np.round(delays / step_ms) - 1) * step_s
+        return distribution.rounding_to(np.round(delays / step_ms) - 1, step_s)
 
     def _drawn(self, step_ms: float = 1, **keys: Distribution) -> Synapses:
         """Return its synapses in a model that has nothing else. The source's neurons come first there."""
         model = Model(dt=step_ms)
         for name, size in dict(self._ends).items():
             model.add_population(name, size, "iaf_psc_delta")
-        self.connect(model, {"weight": 1, "delay": step_ms} | keys)
+        self._connect(model, [name for name, _ in self._ends], {"weight": 1, "delay": step_ms} | keys)
         drawn = model.synapses()
         order = order_by(drawn.target, drawn.source)
         return Synapses._make(it[order] for it in drawn)
@@ -182,8 +211,11 @@ def ranks_among_equals(*columns: NDArray[Any]) -> Indices:
 
 def checksum_of_pairs(synapses: Any) -> int:
     """Return a number that changes with who is connected to whom."""
-    sources, targets = (synapses.variables[it].get_value() for it in ("_synaptic_pre", "_synaptic_post"))
-    return zlib.crc32(targets, zlib.crc32(sources))
+    return _checksum(*(synapses.variables[it].get_value() for it in ("_synaptic_pre", "_synaptic_post")))
+
+
+def _checksum(sources: NDArray[np.int32], targets: NDArray[np.int32]) -> int:
+    return zlib.crc32(targets.data, zlib.crc32(sources.data))
 
 
 def values_of_string(
@@ -274,6 +306,9 @@ class _Reader:
 
     def with_generator(self, index: str, expression: str) -> Pairs:
         """Read `j="i"`, or a generator that samples from all neurons of the end with this `index`."""
+        return self._generated(index, expression)._replace(is_by_target=index == "i")
+
+    def _generated(self, index: str, expression: str) -> Pairs:
         sources, targets = self._neurons.values()
         if expression.strip() == "ij".replace(index, "") and len(sources) == len(targets):
             return Pairs(sources, targets, rules.OneToOne())

@@ -12,6 +12,8 @@ from brian2 import Group, Network, second
 from brian2.core.network import TextReport
 
 from ranvier.brian2._errors import refusal
+from ranvier.brian2._names import name_objects
+from ranvier.brian2._ordering import in_lasting_order
 from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
@@ -36,6 +38,10 @@ class Host(Protocol):
     @property
     def is_spread(self) -> bool:
         """Whether several machines take part."""
+
+    @property
+    def keeps_results(self) -> bool:
+        """Whether the script has given `out`."""
 
     def rule_of(self, synapses: Any) -> Rule | None:
         """Return the rule of a `Synapses` object, if it has one."""
@@ -69,12 +75,14 @@ class NetworkRun:
         """Do what Brian's own `Network.run` does."""
         network, objects, end_time = self._network, self._network.sorted_objects, self._start + self._duration
         check_objects(objects)
+        names = name_objects(objects, is_kept=self._host.keeps_results)
         network._clocks = {it.clock for it in objects}
         for clock in network._clocks:
             clock.set_interval(self._start, end_time)
         network.before_run(namespace)
         if not objects:
             return
+        objects = in_lasting_order(objects, names)
         self._schedule = schedule = Schedule(objects, float(self._start), float(end_time), self._wiring_of)
         self._first, self._end = schedule.first, schedule.end
         self._position, self._began = Position(self._first, 0), time.monotonic()

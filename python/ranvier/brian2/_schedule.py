@@ -26,6 +26,7 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from brian2 import Synapses, get_logger
+from brian2.synapses.synapses import SynapticPathway
 
 from ranvier.brian2._code import SOURCE, clock_of, whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
@@ -71,6 +72,7 @@ class Schedule:
         wiring_of: Gives the wiring of a `Synapses` object.
 
     Attributes:
+        pathways: All of the network's, also those that are not active.
         dt: The longest step, in seconds, of which that of each clock is a multiple. Steps count in this.
         first: The first step of the run.
         end: The first that is not a part of it.
@@ -88,6 +90,7 @@ class Schedule:
         self, objects: list[Any], start_s: float, end_s: float, wiring_of: Callable[[Any, Schedule], _Wiring]
     ) -> None:
         self.clocks = {it.clock.name: it.clock for it in objects}
+        self.pathways = [it for it in objects if isinstance(it, SynapticPathway)]
         self.dt = _common_step(objects)
         self.first, self.end = self._step_at(start_s), self._step_at(end_s)
         active = [it for it in objects if it.active and (is_scripted(it) or has_code(it))]
@@ -219,6 +222,11 @@ class Timeline:
     def dt_ms(self) -> float:
         """The length of the engine's step."""
         return as_ms(self.schedule.dt) / self.schedule.stride
+
+    @property
+    def origin_ms(self) -> float:
+        """What has to be added to the time of a spike in the store, to get Brian's."""
+        return -float(self.index(0, self.schedule.fire_phase) + 1) * self.dt_ms
 
     def index(self, step: Any, phase: int) -> Any:
         """Return the index of the engine's step that does a phase of some of Brian's steps."""

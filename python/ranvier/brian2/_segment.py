@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 
 from ranvier.activity import Spikes
 from ranvier.brian2._errors import NotSupportedError, refusal
+from ranvier.brian2._in_flight import fingerprint
+from ranvier.brian2._names import age_of
 from ranvier.brian2._populations import Indices, Population, Probe
 from ranvier.brian2._schedule import Position
 from ranvier.brian2._tasks import firing_group
@@ -65,6 +67,7 @@ class Segment:
             self._takers[array] = lambda it=generator: it.catch_up(self._taken)  # type: ignore[misc]
         is_paused = bool(self._timeline.schedule.scripted)
         self._tables = {it: it.values.copy() for it in translation.tables if is_paused}
+        self._in_flight = {it: it.queue.spikes for it, _ in translation.pathways}
         self._recorders = {array: it for it in translation.recorders for array in it.arrays}
         polls = ((taken, it) for it in translation.synapse_recorders for taken in it.polls)
         self._polls = sorted(polls, key=lambda it: -it[0])
@@ -110,7 +113,7 @@ class Segment:
         if changed:
             self._catch_up()
         # A rerun of the script has to give its inputs in the same order.
-        for array in () if built_in else sorted(changed, key=lambda it: (it.owner.name, it.name)):
+        for array in () if built_in else sorted(changed, key=lambda it: (age_of(it.owner), it.name)):
             self._givers[array]()
         return set(self._lent), built_in
 
@@ -142,16 +145,18 @@ class Segment:
         # These spikes count by the step in which Brian hands them to its pathways.
         phase = timeline.schedule.delivery_phase - 1
         next_delivery = timeline.reached(self._taken, phase + 1)
-        for pathway, longest, fingerprint in self._translation.longest_delays:
+        first = timeline.first(phase + 1)
+        for pathway, wiring in self._translation.pathways:
             group = self._translation.populations[firing_group(pathway).name]
             if group.keeps_spikes:
+                # Earlier spikes of the group may have been repeated only for another pathway.
+                longest, earlier = wiring.longest_delay(pathway), self._in_flight[pathway]
                 end = timeline.reached(self._taken, phase)
-                steps, neurons = self._spikes(group.name, next_delivery - longest, end, phase)
-                spikes = np.column_stack([next_delivery - steps, neurons])
-                pathway.queue.spikes, pathway.queue.fingerprint = (
-                    pathway.queue.among(spikes, longest),
-                    fingerprint,
-                )
+                steps, neurons = self._spikes(group.name, max(next_delivery - longest, first), end, phase)
+                fired = np.column_stack([next_delivery - steps, neurons])
+                spikes = np.concatenate([earlier + np.array([next_delivery - first, 0]), fired])
+                pathway.queue.spikes = pathway.queue.among(spikes, longest)
+                pathway.queue.fingerprint = fingerprint(pathway, wiring.rule, timeline.schedule.dt)
 
     def spikes(self, population: str, first: int, end: int) -> tuple[Indices, Indices]:
         """Return the steps of Brian and the neurons of the spikes in some of Brian's steps."""
@@ -212,7 +217,7 @@ class Segment:
         """Explain a value that the engine does not allow, at the line of the object that has it."""
         if not (neuron := _NEURON.match(error.message)):
             return None
-        culprit = self._translation.populations[neuron[2]].group
+        culprit = next(it.group for it in self._translation.populations.values() if it.name == neuron[2])
         if projection := _PROJECTION.search(error.message):
             culprit = next(it.synapses for it in self._translation.plastic if it.has(int(projection[1])))
         if found := _NOT_FINITE.search(error.message):

@@ -14,6 +14,7 @@ from ranvier.brian2._code import SOURCE, TARGET, clock_of, parse
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known
+from ranvier.brian2._names import name_in_model
 from ranvier.brian2._receptors import Receptors, Sum, by_magnitude
 from ranvier.brian2._rules import new_stream, order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
@@ -67,8 +68,8 @@ class StaticPathway:
         self._timeline, self._population = timeline, receptors.population
         self._gate = self._population.gate(pathway, deaf)
         code = self._code
-        changed = {code.variables[it] for it in code.written}
-        self._population.receiving |= changed
+        changed = [code.variables[it] for it in code.written]
+        self._population.receiving.update(changed)
         self._changed = {self._population.present(it, pathway).text for it in changed}
 
         self._drawn = self._drawn_weights()
@@ -124,7 +125,9 @@ class StaticPathway:
                 wiring.rule.connect(model, keys | failures)
             else:
                 pairs = FromArrays(wiring.neurons(sender)[rows], wiring.neurons(self._end)[rows])
-                model.connect(firing_group(self._pathway).name, self._population.name, pairs, **keys)
+                model.connect(
+                    name_in_model(firing_group(self._pathway)), self._population.name, pairs, **keys
+                )
 
     def _may_follow_rule(self) -> bool:
         """Tell whether the ranks can draw its synapses with their delays."""
@@ -331,8 +334,8 @@ class Arrivals:
         """Add its projection."""
         wiring, sender = self._wiring, sender_of(self._pathway)
         model.connect(
-            firing_group(self._pathway).name,
-            wiring.synapses.name,
+            name_in_model(firing_group(self._pathway)),
+            name_in_model(wiring.synapses),
             FromArrays(wiring.neurons(sender), np.arange(len(wiring.synapses))),
             weight=1,
             delay=(self._stride * wiring.delays(self._pathway) + 1) * model.dt,

@@ -12,6 +12,7 @@ from brian2.synapses.synapses import SynapticPathway
 
 from ranvier.brian2._code import OWN, SOURCE, TARGET, Code, group_at, whole_group
 from ranvier.brian2._errors import refusal
+from ranvier.brian2._names import name_in_model
 from ranvier.brian2._pathways import parts_of
 
 
@@ -80,6 +81,7 @@ class Relay:
 
     def __init__(self, group: Any, event: str) -> None:
         self.name, self.variables, self._size = f"{group.name}_{event}_relay", group.variables, len(group)
+        self._origin, self._name_in_model = group._origin, f"{name_in_model(group)}_{event}_relay"
 
     def __len__(self) -> int:
         return self._size

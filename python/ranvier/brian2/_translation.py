@@ -14,6 +14,7 @@ from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._generators import Generator
 from ranvier.brian2._in_flight import spikes_to_repeat
 from ranvier.brian2._monitors import RECORDERS, Recorder
+from ranvier.brian2._names import age_of
 from ranvier.brian2._plastic import PlasticSynapses
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import Receptors
@@ -77,7 +78,7 @@ class Translation:
 
     Attributes:
         populations: By the names of their groups.
-        longest_delays: Each pathway that has synapses, with its longest delay and its fingerprint.
+        pathways: Each task to which spikes are delivered, with its synapses.
     """
 
     def __init__(
@@ -92,16 +93,13 @@ class Translation:
         tasks = (it for it in schedule.tasks if it.kind is not Kind.SCRIPTED)
         synapses = {it.name: it for it in (synapses_of(it.runner) for it in tasks) if it is not None}
         self._wirings = {name: wiring_of(it, schedule) for name, it in synapses.items()}
-        self._pathways = [(it, self._wirings[it.synapses.name]) for it in schedule.of_kind(*DELIVERIES)]
-        self.longest_delays = [(it, own.longest_delay(it), own.fingerprint(it)) for it, own in self._pathways]
+        self.pathways = [(it, self._wirings[it.synapses.name]) for it in schedule.of_kind(*DELIVERIES)]
         monitors = schedule.of_kind(Kind.TRACE, Kind.PROBE)
         self._synapse_monitors = sorted(monitors, key=lambda it: it.clock.dt_)
-        repeated, self._deaf = spikes_to_repeat(self._pathways)
+        repeated, self._deaf = spikes_to_repeat(self.pathways, schedule.dt)
         if begin.phase > schedule.fire_phase or schedule.fire_phase >= schedule.delivery_phase:
             self._repeat_present_spikes(repeated, begin)
-        self.timeline = self._timeline(
-            begin, end, max((it[:, 0].max() for it in repeated.values()), default=None)
-        )
+        self.timeline = self._timeline(begin, end, self._oldest_age(repeated, begin, wiring_of))
 
         self.populations: dict[str, Population] = {}
         self.plastic: list[PlasticSynapses] = []
@@ -123,20 +121,8 @@ class Translation:
             indices = self.timeline.index(steps, schedule.delivery_phase) - 1
             self.populations[name].given_spikes.append((indices, spikes[:, 1]))
 
-        self.model = Model("brian2", dt=self.timeline.dt_ms)
-        for population in sorted(self.populations.values(), key=lambda it: it.name):
-            with _blaming(population.group):
-                population.add_to(self.model)
-        for culprit, projections in self._projections:
-            with _blaming(culprit):
-                projections.add_to(self.model)
-        for population in sorted(self.populations.values(), key=lambda it: it.name):
-            with _blaming(population.group):
-                for link in population.links:
-                    link.add_to(self.model)
-        for population in (it for it in self.populations.values() if it.program.tables):
-            with _blaming(population.group):
-                self.model.set(population.whole_tables())
+        self.model = Model(f"brian2 from {self.timeline.origin_ms:.12g} ms", dt=self.timeline.dt_ms)
+        self._fill_model()
 
     @property
     def fixed(self) -> set[Any]:
@@ -166,6 +152,40 @@ class Translation:
     def _programs(self) -> list[Program]:
         return [it.program for it in self.populations.values()] + [it.program for it in self.plastic]
 
+    def _fill_model(self) -> None:
+        """Noise follows the place in the model. So whatever draws comes first, and nothing else moves it."""
+        populations = sorted(
+            self.populations.values(), key=lambda it: (not it.program.draws, age_of(it.group))
+        )
+        for population in populations:
+            with _blaming(population.group):
+                population.add_to(self.model)
+        drawing = (synapses_of(it.runner) for it in self._schedule.tasks if it.codeobj and it.codeobj.draws)
+        names = {it.name for it in drawing if it is not None}
+        for culprit, projections in sorted(self._projections, key=lambda it: it[0].name not in names):
+            with _blaming(culprit):
+                projections.add_to(self.model)
+        for population in populations:
+            with _blaming(population.group):
+                population.add_sources_to(self.model)
+        for population in (it for it in populations if it.program.tables):
+            with _blaming(population.group):
+                self.model.set(population.whole_tables())
+
+    def _oldest_age(
+        self, repeated: dict[str, Any], begin: Position, wiring_of: Callable[[Any, Schedule], Wiring]
+    ) -> int | None:
+        """Return that of the oldest spike for which there has to be room before the stretch, if any.
+
+        Noise follows the engine's step. So with noise there is room for any spike that could be on its way.
+        """
+        schedule, ages = self._schedule, [int(it[:, 0].max()) for it in repeated.values()]
+        tasks = (it for it in schedule.tasks if it.kind is not Kind.SCRIPTED)
+        if not (ages or (begin > (0, 0) and any(it.codeobj.draws for it in tasks))):
+            return None
+        wirings = ((it, wiring_of(it.synapses, schedule)) for it in schedule.pathways)
+        return max([1, *ages, *(own.longest_delay(it) for it, own in wirings if not own.is_empty)])
+
     def _repeat_present_spikes(self, repeated: dict[str, Any], begin: Position) -> None:
         """Add the spikes that were fired last before the stretch, for a delivery or a monitor to come."""
         age = int(begin.phase > self._schedule.delivery_phase)
@@ -182,7 +202,7 @@ class Translation:
         earliest = (
             [] if oldest_age is None else [plain.index(plain.first(delivery) - oldest_age, delivery) - 1]
         )
-        groups = [it.group(TARGET) for _, it in self._pathways]
+        groups = [it.group(TARGET) for _, it in self.pathways]
         groups += [it.host for it in self._schedule.of_kind(Kind.STATEMENTS, Kind.STATIC)]
         passes = self._schedule.of_kind(Kind.PASS, Kind.SUM, Kind.PROBE)
         groups += [group_at(it.host, TARGET) for it in passes]
@@ -201,12 +221,12 @@ class Translation:
         return self.populations[group.name]
 
     def _receptors_of(self, group: Any) -> Receptors:
-        return self._receptors[self._population(group).name]
+        return self._receptors[self._population(group).group.name]
 
     def _add_synapses(self) -> None:
         """Add the projections. Their receptors act in the order in which they are added."""
         schedule = self._schedule
-        for task, wiring in self._pathways:
+        for task, wiring in self.pathways:
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
             self._population(firing_group(task)).keeps_spikes |= can_be_in_flight
             if task.kind is Kind.LEARNING:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import zlib
 from typing import Any
 
 import numpy as np
@@ -12,7 +11,7 @@ from numpy.typing import NDArray
 from ranvier.brian2._code import ALL, OWN, SOURCE, TARGET, group_at
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._rules import Rule, checksum_of_pairs
+from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Schedule, as_ms
 
 
@@ -90,12 +89,18 @@ class Wiring:
         steps = ticks.astype(np.int64) * self._schedule.period(pathway.clock)
         return steps if np.ptp(steps) else int(np.max(steps))
 
-    def fingerprint(self, pathway: Any) -> tuple[float, int, int]:
-        """Return what has to stay the same for a spike on its way to arrive as it would have."""
-        pairs = self.rule.stream if self.rule else checksum_of_pairs(self.synapses)
-        if delays := self.distribution_of(pathway.variables["delay"]):
-            return self._schedule.dt, pairs, delays.stream
-        return self._schedule.dt, pairs, zlib.crc32(np.atleast_1d(self.delays(pathway)).data)
+
+def fit_delays(pathway: Any) -> None:
+    """Give a pathway a delay for each synapse that `restore` has brought. Brian stores none."""
+    array, count = pathway.variables["delay"], len(pathway.synapses)
+    if array.scalar or len(delays := array.get_value()) == count:
+        return
+    if count > len(delays) and (delays != delays[:1]).any():
+        problem = "Brian does not store delays, and those that were set here are for other synapses"
+        raise refusal(pathway.synapses, problem, "set the delays after restore")
+    kept = np.resize(delays, count)
+    array.resize(count)
+    array.set_value(kept)
 
 
 def sender_of(pathway: Any) -> str:

@@ -1,0 +1,124 @@
+"""The model is a function of the script and its seed, and so is the noise."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import brian2
+import pytest
+
+import ranvier as rv
+
+from .comparing import assert_as_in_brian, outcome_of, run_script
+
+
+def test_neither_hash_seeds_nor_garbage_reach_a_model() -> None:
+    def start(hash_seed: int, litter: int) -> subprocess.Popen[str]:
+        command = [sys.executable, "-m", "tests.brian.relaunching", "0", "2", str(litter)]
+        environment, root = os.environ | {"PYTHONHASHSEED": str(hash_seed)}, Path(__file__).parents[2]
+        return subprocess.Popen(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
+
+    launches = [start(1, 0), start(2, 9), start(3, 8)]
+    first, *others = (it.communicate()[0].splitlines() for it in launches)
+    assert [it.returncode for it in launches] == [0] * 3
+    assert len(first) > 6
+    assert others == [first] * 2
+
+
+SHIFTED = """
+spare = [NeuronGroup(1, "") for _ in range(9)]
+spare += [Synapses(it) for it in spare]
+G = NeuronGroup(1, "v : 1", threshold="True")
+H = NeuronGroup(2, "", threshold="i == 1")
+A = Synapses(H, G, on_pre="v += 1"); B = Synapses(H, G, on_pre="v *= 2")
+A.connect(); B.connect(); M = SpikeMonitor(H)
+del spare
+Network(G, H, A, B, M).run(1*ms)
+"""
+
+
+def test_objects_whose_order_matters_keep_that_of_brians_names(tmp_path: Path) -> None:
+    assert_as_in_brian(SHIFTED, out=tmp_path)
+
+
+def test_a_store_has_the_scripts_names_or_refuses_them(tmp_path: Path) -> None:
+    name = run_script(SHIFTED)["H"].name
+    assert len(brian2.get_device().results.spikes(name)) == 10
+    run_script(
+        """
+        import gc; gc.collect()
+        gone, E = NeuronGroup(1, ""), NeuronGroup(1, "v : 1", threshold="True")
+        del gone
+        I = NeuronGroup(1, "v : 1", threshold="True")
+        Network(E, I).run(1*ms)""",
+        out=tmp_path,
+    )
+    with pytest.raises(rv.UsageError, match="give each group a `name`"):
+        _ = brian2.get_device().results
+
+
+@pytest.mark.parametrize(("first_ms", "noise"), [(0, ""), (23, ""), (27, ""), (27, "+ rand()")])
+def test_a_store_says_how_to_get_brians_times(first_ms: int, noise: str) -> None:
+    times = (
+        run_script(f"""
+        G = NeuronGroup(1, "dv/dt = (2 - v)/(10*ms) : 1\\ng : 1", threshold="v > 1", reset="v = 0")
+        S = Synapses(G, G, on_pre="g += 1 {noise}", delay=5*ms); S.connect()
+        run({first_ms}*ms)
+        M = SpikeMonitor(G); V = StateMonitor(G, "v", 0, name="trace")
+        run(20*ms)""")["M"].t
+        / brian2.ms
+    )
+    results = brian2.get_device().results
+    origin_ms = float(results.model.name.split()[2])
+    assert (results.spikes().times + origin_ms)[-len(times) :] == pytest.approx(times)
+    assert first_ms - origin_ms == pytest.approx(5.2 if first_ms == 23 or noise else 0.1, abs=0.11)
+    assert len(results.samples("v_in_trace").values)
+
+
+def input_with(change: str, before: str = "") -> list[float]:
+    return list(
+        outcome_of(f"""
+{before}
+seed(7)
+G = NeuronGroup(5, "dv/dt = (I - v)/(10*ms) : 1\\nI : 1", threshold="v > 1", reset="v = 0")
+G.v, G.I = "i/5.0", 3
+S = Synapses(G, G, on_pre="v -= 0.01", delay=2*ms); S.connect()
+P = PoissonGroup(20, 500*Hz); M = SpikeMonitor(P)
+{change}
+run(9*ms); run(9*ms)""")["M.t"]
+    )
+
+
+@pytest.mark.parametrize(
+    ("before", "change"),
+    [
+        ("", "G.I = 0"),
+        ("", "G.I = 5"),
+        ("", "S.active = False"),
+        ("", "G.active = S.active = False"),
+        ("spare = [NeuronGroup(1, 'x : 1', name='a')]; spare[0].run_regularly('x += 1'); H = spare[0]", ""),
+        *(
+            pytest.param(
+                "", it, marks=pytest.mark.xfail(strict=True, reason="noise follows the engine's step")
+            )
+            for it in ("O = NetworkOperation(lambda: None, dt=3*ms)", "S.delay = 3*ms")
+        ),
+    ],
+)
+def test_one_seed_gives_each_condition_the_same_input(before: str, change: str) -> None:
+    assert input_with(change, before) == input_with("")
+
+
+def test_each_call_of_a_seeded_function_gets_the_same_noise() -> None:
+    seen = run_script("""
+        def trial():
+            seed(7)
+            E, I = (NeuronGroup(4, "v : 1", threshold="v > 9", reset="v = 0") for _ in "EI")
+            net = Network(E, I, PoissonInput(E, "v", 10, 100*Hz, 1)); net.run(5*ms)
+            return net, list(E.v)
+        spare = [NeuronGroup(1, "") for _ in range(7)]
+        kept = [trial() for _ in range(3)]
+        seen = [it[1] for it in kept]""")["seen"]
+    assert seen == [seen[0]] * 3
+    assert any(seen[0])
