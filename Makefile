@@ -27,7 +27,7 @@ JOBS := 1
 endif
 
 .PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-paused test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
-.PHONY: soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-brian-scripts bench-coupling bench-encryption bench-mpi wheel test-install build package
+.PHONY: repeat soak mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-brian-scripts bench-coupling bench-encryption bench-mpi wheel test-install build package
 
 demo: build
 	rm -rf scratch/demo
@@ -53,6 +53,12 @@ soak:
 	for seed in $$(shuf --input-range 2-4000000000 --head-count $(ROUNDS)); do \
 		echo PROPTEST_RNG_SEED=$$seed && PROPTEST_RNG_SEED=$$seed cargo nextest run $(TEST_BUILD) $(ARGS) || exit; \
 	done
+
+# The tests of real processes that are new or changed since the commit BASE, 20 times each on a loaded host.
+BASE ?= origin/main
+repeat: build package $(BRIAN)/examples
+	cargo test --locked -p ranvier-cli --test processes --no-run
+	BRIAN_EXAMPLES=$(BRIAN)/examples $(BIN)/python -m tools.repeat_tests $(BASE) --brian-python $(BRIAN)/bin/python $(ARGS)
 
 test-python: build package
 	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --ignore tests/pynest --ignore tests/brian --numprocesses $(WORKERS) --dist loadfile

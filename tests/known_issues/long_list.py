@@ -1,16 +1,17 @@
 """The memory that a script's ranks take for a long list."""
 
-import re
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 
 import ranvier as rv
 
 from .lab import QUIET, children_of
+from .peaks import resident_mib
 
 LONG_LIST = 8_000_000
+# What the pages of the program usually take in a rank that Python has started.
+PROGRAM_MIB = 25
 
 
 def peak_and_plan(
@@ -26,5 +27,4 @@ def peak_and_plan(
         action(simulation)
         simulation.advance(1)
         pids = children_of(simulation.results.status()["machines"][0]["pid"])
-        texts = [Path(f"/proc/{pid}/status").read_text() for pid in pids]
-    return max(int(re.findall(r"VmHWM:\s*(\d+)", it)[0]) for it in texts) / 1024, planned_mib
+        return max(map(resident_mib, pids)) + PROGRAM_MIB, planned_mib

@@ -6,6 +6,7 @@ from .expecting import fails_with, require
 from .lab import RANVIER, Lab, execute
 from .long_list import LONG_LIST, peak_and_plan
 from .models import Tree, cells, fast, firing, network, stdp
+from .peaks import allocated_mib
 
 
 @fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
@@ -60,6 +61,5 @@ def test_a_network_that_fires_faster_than_estimated_stays_within_the_plan(lab: L
     delay = {"uniform": {"min": 1, "max": 40}}
     model = network([neurons], [fast("E", "E", 300, synapse_model="tsodyks2_synapse", delay=delay)])
     planned_mib = lab.plan(model, "--duration=150", "--window=50", "--threads=1")["memory_per_rank_mib"]
-    taken_mib = lab.run(model, "--window=50", duration_ms=150)["peak_rss_mib"]
-    # The slack is for the program's own pages.
-    require(taken_mib <= 1.2 * planned_mib + 25, f"its rank took {taken_mib} MiB of {planned_mib}")
+    taken_mib = allocated_mib(lab, model, "--window=50", duration_ms=150)
+    require(taken_mib <= 1.2 * planned_mib + 5, f"its rank took {taken_mib} MiB of {planned_mib}")

@@ -1,7 +1,6 @@
 """Launches from a state that was not kept: under kills, on a full disk and with little memory."""
 
 import json
-import re
 import shutil
 import signal
 from pathlib import Path
@@ -9,6 +8,7 @@ from pathlib import Path
 import pytest
 from known_issues.lab import RANVIER, Lab, execute, ranvier
 from known_issues.models import learning, pair
+from known_issues.peaks import resident_mib
 
 import ranvier as rv
 
@@ -66,8 +66,7 @@ def test_a_network_that_needs_several_machines_stays_within_the_memory(lab: Lab,
     first = lab.launch(model, *going_on, "--memory=150MiB", "--machines=4", "--min-machines=4", duration_ms=8)
     lab.wait_for(lambda: any(it["until"] == 80 for it in lab.records("epoch")) or not first.is_alive())
     assert first.is_alive(), first.last_words()
-    (kib,) = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{first.pid}/status").read_text())
-    assert int(kib) <= 150 << 10
+    assert resident_mib(first.pid) <= 150 - 28  # The program's own pages usually take 28 MiB.
     first.send(signal.SIGTERM)
     first.wait()
     outcomes = []

@@ -8,19 +8,20 @@ from known_issues.counting import bytes_read
 from known_issues.lab import RANVIER, Lab, call, execute, ranvier
 from known_issues.long_list import peak_and_plan
 from known_issues.models import Tree, assemblies, cells, fast, firing, learning, network, stdp
+from known_issues.peaks import allocated_mib
 
 import ranvier as rv
 
 SPACE = {"positions": {"extent": [1, 1]}}
 NEAR = {"p": "gaussian(distance, 0, 0.2)"}
-# The program's own pages count in a process's resident size, and their number depends on how it was built.
-PROGRAM_MIB = 25
+# The room that the program's own pages take beside what a process allocates.
+PROGRAM_MIB = 20
 
 
 def peak_mib(lab: Lab, model: Tree, allowed_mib: float, duration_ms: float) -> float:
     """That of the largest process. With fixed windows, the machine's speed decides nothing."""
     options = "--memory", f"{allowed_mib:.0f}MiB", "--window", duration_ms / 2
-    return float(lab.run(model, *options, duration_ms=duration_ms)["peak_rss_mib"])
+    return allocated_mib(lab, model, *options, duration_ms=duration_ms)
 
 
 def least_mib(lab: Lab, model: Tree, duration_ms: float) -> int:
@@ -58,22 +59,22 @@ def generated(seed: int) -> Tree:
 @pytest.mark.parametrize("seed", range(12))
 def test_a_generated_model_runs_in_the_least_memory_that_is_accepted(lab: Lab, seed: int) -> None:
     allowed = least_mib(lab, generated(seed), 40)
-    assert allowed / 4 < peak_mib(lab, generated(seed), allowed, 40) < 1.1 * allowed + PROGRAM_MIB
+    assert allowed / 4 - PROGRAM_MIB < peak_mib(lab, generated(seed), allowed, 40) < 1.1 * allowed + 5
 
 
 def test_a_large_fixed_indegree_in_space_takes_little(lab: Lab) -> None:
     sources = cells("S", 200_000, model="poisson_source", params={"rate": 10}, **SPACE)
     model = network([sources, cells("E", 400, **SPACE)], [fast("S", "E", 100_000, **NEAR)])
-    assert peak_mib(lab, model, 50, 2) < 50
+    assert peak_mib(lab, model, 50, 2) < 50 - PROGRAM_MIB
 
 
 def test_long_plastic_rows_in_space_are_built_a_few_at_a_time(lab: Lab) -> None:
     model = network([firing("E", 300, **SPACE)], [fast("E", "E", 10_000, **NEAR, **stdp(1e-4, 2e-4))])
-    assert peak_mib(lab, model, 60, 2) < 60 + PROGRAM_MIB
+    assert peak_mib(lab, model, 60, 2) < 60
 
 
 def test_plastic_projections_between_parts_take_no_room_for_the_other_neurons(lab: Lab) -> None:
-    assert peak_mib(lab, assemblies(50, are_parts=True), 150, 20) < 150
+    assert peak_mib(lab, assemblies(50, are_parts=True), 150, 20) < 150 - PROGRAM_MIB
 
 
 def test_their_weights_are_read_in_proportion(lab: Lab) -> None:
@@ -108,12 +109,12 @@ def test_many_spike_times_run_in_the_least_memory_that_is_accepted(lab: Lab) -> 
     sources = cells("S", 1000, model="spike_source", params={"times": [list(range(1, 1001))] * 1000})
     model = network([sources], [])
     allowed = least_mib(lab, model, 2)
-    assert peak_mib(lab, model, allowed, 2) < allowed + PROGRAM_MIB
+    assert peak_mib(lab, model, allowed, 2) < allowed
 
 
 def test_one_exception_does_not_count_as_a_list(lab: Lab) -> None:
     initial = {"V_m": {"all": -70, "except": [{"neurons": [0], "value": -56}]}}
-    assert peak_mib(lab, network([cells("E", 10**6, initial=initial)], []), 200, 2) < 200
+    assert peak_mib(lab, network([cells("E", 10**6, initial=initial)], []), 200, 2) < 200 - PROGRAM_MIB
 
 
 @pytest.mark.parametrize("sets_weights", [False, True], ids=["read", "set"])

@@ -65,7 +65,7 @@ def test_its_script_gets_it_back_with_a_warning(name: str) -> None:
 def test_with_overwrite_it_is_computed_anew_and_the_script_is_told(name: str) -> None:
     old(name)
     with says("retires the run .* numerics version 8"):
-        assert SCRIPTS[name](name, overwrite=True).status()["numerics"] == 9
+        assert SCRIPTS[name](name, overwrite=True).status()["numerics"] == 10
     rv.restore(name)
     assert_reads_as_its_release_did(name)
 
@@ -80,6 +80,25 @@ def test_a_longer_launch_is_given_a_command_that_works_as_it_is_printed() -> Non
     fork, whole = rv.open(f"{store}-continued"), numerics_8.nearest_neighbour("new", 80)
     assert (fork.start, fork.committed, fork.status()["parent_numerics"]) == (40, 80, 8)
     np.testing.assert_array_equal(fork.weights().weight, whole.weights().weight)
+
+
+def test_no_command_is_printed_whose_fork_would_be_another_experiment() -> None:
+    """The model of a launch from Python is in no file that a command could name."""
+    old("static")
+    model = numerics_8.network()
+    model.set("rate_limit", 900)
+    with pytest.raises(rv.DifferentRunError, match="it has another rate_limit") as refusal:
+        numerics_8.run(model, "static", 80, {})
+    assert "`" not in str(refusal.value)
+    fork = rv.run(model, "fork", 80, start_from=re.findall(r"from (\S+@40)", str(refusal.value))[0], **QUIET)
+    np.testing.assert_array_equal(fork.spikes().times, numerics_8.static("new", 80).spikes(start=40).times)
+
+
+def test_nor_for_a_run_whose_script_has_set_weights_after_its_last_step() -> None:
+    old("scaled_list")
+    with pytest.raises(rv.RanvierError, match=r"a script has set .* another experiment") as refusal:
+        rv.run("scaled_list", "scaled_list", 80, **QUIET)
+    assert "`" not in str(refusal.value)
 
 
 def test_a_longer_loop_is_told_how_to_fork_it() -> None:
@@ -223,7 +242,7 @@ def trimmed_run(seed: int) -> str:
 def test_a_trimmed_run_is_restored_and_says_whose_weights_it_has() -> None:
     run = rv.restore("trimmed", trimmed_run(2))
     run.verify()
-    assert (run.status()["numerics"], run.status()["state_numerics"]) == (7, 9)
+    assert (run.status()["numerics"], run.status()["state_numerics"]) == (7, 10)
     with pytest.warns(UserWarning, match=OURS):
         assert run.weights().weight.tolist() == [90, 90]
 

@@ -25,7 +25,7 @@ def test_its_script_gets_the_same_answers(old: rv.Run) -> None:
 
 
 def test_its_longer_script_is_told_to_fork_it(old: rv.Run) -> None:
-    with pytest.raises(rv.DifferentRunError, match=r"numerics version 7.*start a new store from \S+old@40"):
+    with pytest.raises(rv.DifferentRunError, match=r"numerics version 7.*start_from=.\S+old@40"):
         script("old", 8)
     assert (old.committed, old.status()["retired"]) == (40, [])
 

@@ -99,7 +99,8 @@ class Lab:
 
     def lose_datagrams(self, host: str, percent: int) -> None:
         self._plug_in(host)
-        rule = f"meta l4proto udp numgen random mod 100 < {percent} drop"
+        # Of each 20 datagrams the first few are lost, so any few dozen have their share.
+        rule = f"meta l4proto udp numgen inc mod 20 < {percent // 5} drop"
         self.call(
             host, "nft", f"table ip lossy {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}"
         )

@@ -48,6 +48,6 @@ pub use ranvier_wiring::{KNOWN_WIRINGS, Method, synapse_digest, synapses, synaps
 pub use short_term::SourceFactors;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 9;
+pub const NUMERICS_VERSION: u32 = 10;
 const _: () =
     assert!(*KNOWN_WIRINGS.end() == NUMERICS_VERSION, "say how `wire_as_in` gives the earlier synapses");

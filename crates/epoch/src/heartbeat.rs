@@ -16,7 +16,7 @@ use crate::recovery::Paused;
 use crate::{DeadEnd, Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Machines work together only if they agree on this. It rises when one could get round a check of the other's.
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]

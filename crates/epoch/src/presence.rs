@@ -50,13 +50,19 @@ pub async fn machines_present(
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let timeout = Intervals::new(Timeouts::default(), run_size).timeouts.store;
     let is_running = |process: &Process| look_up(process) == ProcessState::Running;
-    heartbeats.sort_by_cached_key(|it| (!is_running(&it.process), u64::MAX - it.unix_ms));
+    heartbeats.sort_by_key(|it| u64::MAX - it.unix_ms);
     let heard = heartbeats.into_iter().map(|Heartbeat { process, unix_ms, .. }| {
         let silence = Duration::from_millis(now_unix_ms.saturating_sub(unix_ms));
         Presence::Heard { is_overdue: silence >= timeout && !is_running(&process), process, silence }
     });
     let garbled = is_garbled.then_some(Presence::Garbled);
-    Ok(heard.chain(garbled).chain(missing.into_iter().map(Presence::Missing)).collect())
+    let mut present = Vec::from_iter(heard.chain(garbled).chain(missing.into_iter().map(Presence::Missing)));
+    // A process that is seen to run is the best sign of life, whatever has become of its heartbeat.
+    present.sort_by_cached_key(|it| match it {
+        Presence::Heard { process, .. } | Presence::Missing(process) => !is_running(process),
+        Presence::Garbled => true,
+    });
+    Ok(present)
 }
 
 /// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes or is

@@ -20,9 +20,7 @@ impl Model {
     /// `populations.E.params.I_e is 5, not 0` (this model first). Empty if both give the same results:
     /// their names, rate limits, spelling and the whereabouts of their lists do not count.
     pub fn differences(&self, other: &Self) -> Vec<String> {
-        // The order of keys, which `==` ignores, changes no valid model. But it can make one invalid.
-        let definitions = |model: &Self| model.tree["neuron_models"].to_string();
-        if self == other && definitions(self) == definitions(other) {
+        if self.has_tree(&other.tree) {
             return Vec::new();
         }
         match differences(self, other) {

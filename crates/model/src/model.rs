@@ -82,6 +82,13 @@ impl Model {
         self
     }
 
+    /// Whether this is the very model that `tree` spells.
+    pub fn has_tree(&self, tree: &Json) -> bool {
+        // The order of keys, which `==` ignores, changes no valid model. But it can make one invalid.
+        let definitions = |tree: &Json| tree["neuron_models"].to_string();
+        self.tree == *tree && definitions(&self.tree) == definitions(tree)
+    }
+
     /// Whether both spell their populations and projections alike, so that any edit does the same to them.
     pub fn is_spelt_like(&self, other: &Self) -> bool {
         let ours = self.clone().with_settings_of(other).tree;

@@ -3,7 +3,6 @@
 use ranvier_model::{Continuation, Step};
 use ranvier_store::{LogSummary, RunId, Store};
 
-use crate::numerics::way_to_go_on;
 use crate::{
     Error, Experiment, KeptState, is_same_place, last_inputs_within, other_draws, other_numerics,
     returned_as_it_is, whose_states, whose_stored_state,
@@ -81,7 +80,7 @@ impl Experiment {
         }
         match (as_it_is, self.change_at) {
             (Some(choice), _) => Ok(choice),
-            (None, Some(step)) => self.begin_at_change(store, current, step).await,
+            (None, Some(step)) => self.begin_at_change(store, current, step, until).await,
             (None, None) if self.takes_any_past && current.is_none() => {
                 Err(Error::Refused(format!("the run that was to go on is gone from {store}")))
             }
@@ -103,7 +102,7 @@ impl Experiment {
             && next.as_ref().is_some_and(|[theirs, ours]| !theirs.differences(ours).is_empty())
         {
             self.recognise_past(store, log).await?;
-            self.refuse_change(store, log, committed).await?;
+            self.refuse_change(store, log, committed, until).await?;
             return Ok(Choice::Change);
         }
         let mut warnings = Vec::from_iter(self.recognise(store, log, until).await?);
@@ -119,7 +118,7 @@ impl Experiment {
         match &older {
             Some(older) if self.overwrite => return Err(Error::Different(vec![older.clone()])),
             Some(older) if committed < until => {
-                let advice = way_to_go_on(store, log, until).await?;
+                let advice = self.way_to_go_on(store, log, committed, until).await?;
                 return Err(Error::Different(vec![format!("{older}, so {advice}")]));
             }
             // A script of many stages says this once.
@@ -185,6 +184,7 @@ impl Experiment {
         store: &Store,
         current: Option<&LogSummary>,
         step: Step,
+        until: Step,
     ) -> Result<Choice, Error> {
         let refusal = |reason| Error::Change { time_ms: self.network.time_ms(step), reason };
         let log = current.ok_or_else(|| refusal(format!("there is no run in {store}")))?;
@@ -201,7 +201,7 @@ impl Experiment {
                 "the run has computed only the time from {start_ms} to {committed_ms} ms"
             )));
         }
-        self.refuse_change(store, log, step).await?;
+        self.refuse_change(store, log, step, until).await?;
         let (store, continuation) = (store.of_run(log.run()), Continuation::Change);
         Ok(Choice::Recompute(Box::new(Recomputation {
             store,
@@ -212,14 +212,17 @@ impl Experiment {
         })))
     }
 
-    async fn refuse_change(&self, store: &Store, log: &LogSummary, step: Step) -> Result<(), Error> {
+    async fn refuse_change(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+        step: Step,
+        until: Step,
+    ) -> Result<(), Error> {
         let reason = match self.other_numerics(log.header()) {
-            Some(older) if other_draws(log.header()).is_some() => Some(format!(
-                "{older}; go on with a release of its own numerics, or begin anew from the first stage with --overwrite"
-            )),
             Some(older) => Some(format!(
-                "{older}; start a new store from {store}@{}, or begin anew from the first stage with --overwrite",
-                self.network.time_ms(step)
+                "{older}, so {}; or begin anew from the first stage with --overwrite",
+                self.way_to_go_on(store, log, step, until).await?
             )),
             None => self.obstacle(store, log, step, Continuation::Change).await?,
         };

@@ -7,7 +7,7 @@ use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Seeds, Ste
 use ranvier_store::{LogSummary, ModelChange, RunHeader, RunId, Store};
 
 use crate::numerics::draws_alike;
-use crate::{Error, Inherited, Parent};
+use crate::{Error, Inherited, Parent, RunRequest};
 
 /// What decides the spikes, and what may be done to get them. Every machine of a run must bring the same.
 #[derive(Clone)]
@@ -42,6 +42,8 @@ pub struct Experiment {
     pub minds_last_inputs: bool,
     /// The [`ModelChange::last_model`] of the change at `change_at`.
     pub last_model: Option<Digest>,
+    /// What asked for it. Only the advice in a refusal depends on that.
+    pub request: Option<Arc<RunRequest>>,
 }
 
 impl Experiment {
@@ -63,6 +65,7 @@ impl Experiment {
             inherited: Inherited::Needless,
             minds_last_inputs: false,
             last_model: None,
+            request: None,
         }
     }
 
@@ -102,6 +105,10 @@ impl Experiment {
 
     /// What tells our model from that of a `change`, or else from the first one of the run.
     pub(crate) fn other_model(&self, theirs: &RunHeader, change: Option<&ModelChange>) -> Vec<String> {
+        // A model can take hundreds of MiB, so the usual case makes no copy of it.
+        if self.model.has_tree(change.map_or(&theirs.model, |change| &change.model)) {
+            return Vec::new();
+        }
         let since = change.map_or(theirs.start(), |change| change.step).max(self.change_at.unwrap_or(0));
         match stored_model(theirs, change) {
             Ok(model) => differences_after(theirs, &model, &self.model, since),

@@ -11,6 +11,7 @@ mod continuing;
 mod copy;
 mod error;
 mod experiment;
+mod going_on;
 mod last_inputs;
 mod name;
 mod numerics;

@@ -5,9 +5,7 @@
 
 use ranvier_engine::{KNOWN_WIRINGS, NUMERICS_VERSION};
 use ranvier_model::Step;
-use ranvier_store::{LogSummary, RunHeader, Store};
-
-use crate::{Error, last_inputs_within};
+use ranvier_store::{LogSummary, RunHeader};
 
 /// The oldest numerics version whose random numbers and saved states this release can go on from.
 const OLDEST_WITH_OUR_DRAWS: u32 = 7;
@@ -61,32 +59,4 @@ pub fn returned_as_it_is(header: &RunHeader) -> Option<String> {
             "this run is returned as it is: {other}, which may give other spikes; --overwrite retires it and computes it anew"
         )
     })
-}
-
-/// What a user can do to take a run of other numerics on to the step `until`, which is [`Step::MAX`] for a closed loop.
-pub(crate) async fn way_to_go_on(store: &Store, log: &LogSummary, until: Step) -> Result<String, Error> {
-    let (header, step) = (log.header(), log.committed());
-    let (ms, place) = (header.time_grid().ms(step), store.to_string());
-    let own_release = format!("a release of numerics version {}", header.numerics);
-    if !draws_alike(header.numerics) || step == 0 {
-        return Ok(format!("only {own_release} can take it beyond {ms} ms"));
-    }
-    let (parent, stem) = (format!("{place}@{ms}"), place.trim_end_matches('/'));
-    // The name beside that of a whole bucket would be another bucket, which may be a stranger's.
-    let is_bucket = stem.strip_prefix("s3://").is_some_and(|rest| !rest.contains('/'));
-    let out = format!("{stem}{}continued", if is_bucket { '/' } else { '-' });
-    let fork = if until == Step::MAX {
-        format!("give the simulation a new store and start_from={parent:?}")
-    } else {
-        let duration = header.time_grid().ms(until).to_string();
-        let words = ["ranvier", "run", &place, "--from", &parent, "--out", &out, "--duration", &duration];
-        format!("give `{}`", shlex::try_join(words).expect("the name of a store has no NUL"))
-    };
-    let was_edited_last = log.change().is_some_and(|change| change.step == step)
-        || !last_inputs_within(store, log, step..step + 1).await?.is_empty();
-    let caveat =
-        if was_edited_last { ", which lacks what a script has set in the run at that time" } else { "" };
-    Ok(format!(
-        "only {own_release} can take it beyond {ms} ms; to go on from there in a fork{caveat}, {fork}"
-    ))
 }

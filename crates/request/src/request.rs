@@ -145,6 +145,7 @@ impl RunRequest {
             inherited,
             minds_last_inputs: !self.is_of_script,
             last_model,
+            request: Some(Arc::new(self.clone())),
             ..Experiment::new(source.model, Arc::new(network), seeds, NUMERICS_VERSION)
         };
         let store = own.filter(|_| !may_retire_own).unwrap_or(out);
@@ -383,11 +384,11 @@ impl RunRequest {
         Ok(None)
     }
 
-    /// The headers of the runs in the store that this request could resume, as far as they can be read.
+    /// The headers of the runs in the store that this request could resume, as far as they can be read. A removed run is none.
     pub async fn existing_runs(&self) -> Result<Vec<RunHeader>, StoreError> {
         let store = Store::open(&self.out)?;
         let Some(runs) = unless_unreadable(store.runs().await)? else { return Ok(Vec::new()) };
-        let retired = runs.retired.iter().filter(|run| self.overwrite && run.is_whole()).map(|run| run.id);
+        let retired = runs.replaced().filter(|run| self.overwrite && run.is_whole()).map(|run| run.id);
         let mut headers = Vec::new();
         for run in runs.current.into_iter().chain(retired) {
             headers.extend(unless_unreadable(store.of_run(run).header().await)?.flatten());

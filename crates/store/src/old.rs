@@ -1,4 +1,4 @@
-//! What it takes to read the formats 1 to 3, and what tells the runs of the formats 4 and 5 from new ones.
+//! What it takes to read the formats 1 to 3, and what tells the runs of the formats 4 to 6 from new ones.
 //!
 //! A store of the first three has no run log, and its records name none before them. Its run's header is [`FIRST_RECORD`], of which
 //! format 3 keeps a copy where format 4 has its header. In formats 1 and 2 no name begins with an identity. In format 1 a
@@ -80,6 +80,7 @@ impl RunHeader {
         match self.numerics {
             ..=7 => RUN_LOG_FORMAT,
             8 => 5,
+            9 => 6,
             _ => FORMAT_VERSION,
         }
     }
@@ -98,6 +99,11 @@ impl RunHeader {
     /// Its numerics version and whether it has coarse sums, which together decide the last bits of its weights.
     pub fn numerics_of_synapses(&self) -> (u32, bool) {
         (self.numerics, self.has_coarse_sums())
+    }
+
+    /// Whether its scripts have saved the ranges in which their edits left the weights of lists.
+    pub fn saves_ranges(&self) -> bool {
+        self.numerics > 8
     }
 
     /// Whether the states that it commits say which of their drifting weights were learning.

@@ -16,7 +16,7 @@ use crate::batch::{BatchColumn, mix_words};
 use crate::constants::{CHEAP_WIDTH, MOST_DEALT_SINGLY, NARROWEST_TILE, WANTED_MEAN_BAND};
 
 /// The numerics versions whose synapses [`wire_as_in`] can give.
-pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=9;
+pub const KNOWN_WIRINGS: RangeInclusive<u32> = 5..=10;
 
 /// The first whose synapses are those of today.
 const OLDEST_CURRENT: u32 = 7;

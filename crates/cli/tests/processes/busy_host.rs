@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, PipeReader, Read, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::{Signal, kill};
@@ -62,7 +62,7 @@ int posix_spawnp(void *pid, void *file, void *actions, void *attributes, char **
 #[test]
 fn a_lost_rank_is_replaced_although_its_host_has_no_process_at_first() {
     let lab = Lab::new();
-    let preloaded = with_library(&lab, FAILING_SPAWN);
+    let preloaded = lab.with_library(FAILING_SPAWN);
     let job = preloaded.start_run("store", "--window 2");
     lab.await_commit("store");
     fs::write(lab.path("no-process"), "").unwrap();
@@ -115,14 +115,6 @@ int pthread_create(void *thread, void *attributes, void *start, void *argument) 
 fn a_machine_outlasts_a_passing_shortage_of_threads() {
     let lab = Lab::new();
     fs::write(lab.path("no-thread"), "").unwrap();
-    with_library(&lab, FAILING_THREAD).run("store", 10.0, "");
+    lab.with_library(FAILING_THREAD).run("store", 10.0, "");
     assert!(!lab.path("no-thread").exists());
-}
-
-/// The same `lab`, whose commands load the library with this `source`.
-fn with_library(lab: &Lab, source: &str) -> Lab {
-    fs::write(lab.path("library.c"), source).unwrap();
-    let compile = "-shared -fPIC library.c -o library.so -ldl".split(' ');
-    assert!(Command::new("cc").args(compile).current_dir(lab.path("")).status().unwrap().success());
-    lab.under(&format!("env LD_PRELOAD={}", lab.path("library.so").display()))
 }

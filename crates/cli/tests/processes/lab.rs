@@ -56,6 +56,18 @@ impl Lab {
         Self { folder: self.folder.clone(), launcher: launcher.to_owned() }
     }
 
+    /// The same folder, where runs load a library with this `source` in C.
+    pub fn with_library(&self, source: &str) -> Self {
+        fs::write(self.path("library.c"), source).unwrap();
+        let compile = "-shared -fPIC library.c -o library.so -ldl".split(' ');
+        assert!(Command::new("cc").args(compile).current_dir(self.path("")).status().unwrap().success());
+        self.under(&format!("env LD_PRELOAD={}", self.path("library.so").display()))
+    }
+
+    pub fn launcher(&self) -> &str {
+        &self.launcher
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -32,6 +32,7 @@ mod overwriting;
 mod pace;
 mod parents;
 mod pausing;
+mod peaks;
 mod plasticity;
 mod rate_limit;
 mod reading;

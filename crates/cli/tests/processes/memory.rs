@@ -1,4 +1,4 @@
-//! What `plan` foretells of memory, against what the kernel says that a run's processes took.
+//! What `plan` foretells of memory, against what a run's processes take.
 
 use std::fs;
 use std::io::Read;
@@ -14,6 +14,7 @@ use ranvier_model::ListColumns;
 use serde_json::{Value, json};
 
 use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+use crate::peaks::*;
 
 /// Enough for each stage on the way to the store to have held a window while the others did.
 const WINDOWS_TO_PEAK: f64 = 4.0;
@@ -36,22 +37,18 @@ fn settled_run(lab: &Lab, options: &str, least_ms: f64) -> Job {
     job
 }
 
-fn peak_mib(pid: Pid) -> f64 {
-    Process::new(pid.as_raw()).unwrap().status().unwrap().vmhwm.unwrap() as f64 / 1024.0
-}
-
-/// An estimate that is too low gets a run killed, and one that is too high only gets it refused, so the limits
-/// are uneven. The allowance is for the program's own pages, whose number depends on how it was built.
+/// An estimate that is too low gets a run killed, and one that is too high only gets it refused, so the limits are uneven.
 fn assert_foretold(lab: &Lab, options: &str, least_ms: f64, case: &str) {
-    const ALLOWANCE_MIB: f64 = 8.0;
     let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");
-    let job = settled_run(lab, options, least_ms);
-    let measured_mib = job.workers().into_iter().map(peak_mib).fold(0.0, f64::max);
-    let report =
-        format!("{planned_mib:.0} MiB were planned and {measured_mib:.0} taken, with {options}: {case}");
+    let job = settled_run(&counting(lab), options, least_ms);
+    let most = |mib: &dyn Fn(Pid) -> f64| job.workers().into_iter().map(mib).fold(0.0, f64::max);
+    let (allocated, resident) = (most(&|rank| allocated_mib(lab, rank)), most(&resident_mib));
+    let report = format!(
+        "{planned_mib:.1} MiB were planned, {allocated:.1} allocated and {resident:.1} resident, with {options}: {case}"
+    );
     println!("{report}");
-    assert!(measured_mib <= 1.25 * planned_mib + ALLOWANCE_MIB, "{report}");
-    assert!(planned_mib <= 2.0 * measured_mib + ALLOWANCE_MIB, "{report}");
+    assert!(allocated + RANK_PROGRAM_MIB <= 1.25 * planned_mib + 8.0 && resident <= planned_mib, "{report}");
+    assert!(planned_mib <= 2.0 * (allocated + RANK_PROGRAM_MIB) + 8.0, "{report}");
 }
 
 /// Neurons that each fire at about 35 Hz, out of step with each other.
@@ -144,8 +141,9 @@ fn the_plan_counts_voltage_traces() {
     assert_foretold(&traced(5_000), "--threads 1 --window 20", 0.0, "5,000 traces");
 }
 
-fn taken_mib(job: &Job) -> f64 {
-    job.workers().into_iter().chain([job.pid()]).map(peak_mib).sum()
+/// What a machine with one rank has taken, if each of its two processes is charged for the program.
+fn with_program_mib(job: &Job) -> f64 {
+    machine_mib(job) + RANK_PROGRAM_MIB + MACHINE_PROGRAM_MIB
 }
 
 /// A ms of these traces takes 1.6 MB.
@@ -155,14 +153,14 @@ fn many_traces_stay_within_the_memory_of_a_run_however_long_its_windows_are() {
         let lab = traced(10_000);
         let job = lab.start_run("store", &format!("--memory 100MiB {window}"));
         eventually("some commits", || lab.committed_ms("store") >= 200.0);
-        assert!(taken_mib(&job) < 100.0, "{} MiB with `{window}`", taken_mib(&job));
+        assert!(with_program_mib(&job) < 100.0, "{} MiB with `{window}`", machine_mib(&job));
     }
 }
 
 #[test]
 fn state_streams_to_the_store_and_back_where_there_is_no_room_for_a_copy() {
     let lab = Lab::with_model(&json!({"populations": [neurons("cells", 5_000_000)]}).to_string());
-    let built_mib = number(&lab.json("plan model --threads 1 --dry-run 0"), "peak_rss_mib");
+    let built_mib = built_mib(&lab, "--threads 1 --dry-run 0");
     let fits = |mib: &u32| plan(&lab, &format!("--threads 1 --memory {mib}MiB"))["lack"] == Value::Null;
     let least_mib = (built_mib as u32..).step_by(16).find(fits).unwrap();
     // The second launch loads what the first has saved.
@@ -170,7 +168,7 @@ fn state_streams_to_the_store_and_back_where_there_is_no_room_for_a_copy() {
         let resumed_ms = lab.committed_ms("store");
         let job = lab.start_run("store", &format!("--window 0.2 --memory {least_mib}MiB"));
         eventually("some commits", || lab.committed_ms("store") >= resumed_ms + 1.0);
-        let (rank_mib, all_mib) = (peak_mib(job.workers()[0]), taken_mib(&job));
+        let (rank_mib, all_mib) = (resident_mib(job.workers()[0]) + RANK_PROGRAM_MIB, with_program_mib(&job));
         let report = format!("{rank_mib} MiB in a rank of {built_mib}, and {all_mib} of {least_mib} in all");
         assert!(rank_mib < 1.6 * built_mib && all_mib < 1.25 * f64::from(least_mib), "{report}");
     }
@@ -189,13 +187,14 @@ fn await_standstill(rank: Pid) {
 #[test]
 fn a_rank_with_short_windows_piles_up_no_copies_of_its_state_while_the_store_takes_nothing() {
     let lab = Lab::with_model(&json!({"populations": [neurons("cells", 2_000_000)]}).to_string());
-    let built_mib = number(&lab.json("plan model --threads 1 --dry-run 0"), "peak_rss_mib");
+    let built_mib = built_mib(&lab, "--threads 1 --dry-run 0");
     let job = lab.start_run("store", "--window 0.1 --memory 4GiB --timeout 1000");
     lab.await_commit("store");
     let rank = job.workers()[0];
     job.signal(Signal::SIGSTOP);
     await_standstill(rank);
-    assert!(peak_mib(rank) < 3.0 * built_mib, "{} MiB in a rank of {built_mib}", peak_mib(rank));
+    let rank_mib = resident_mib(rank) + RANK_PROGRAM_MIB;
+    assert!(rank_mib < 3.0 * built_mib, "{rank_mib} MiB in a rank of {built_mib}");
 }
 
 #[test]
@@ -207,7 +206,7 @@ fn a_store_that_takes_nothing_stops_a_run_within_its_memory() {
     let rank = job.workers()[0];
     job.signal(Signal::SIGSTOP);
     await_standstill(rank);
-    assert!(taken_mib(&job) < 100.0, "{} MiB", taken_mib(&job));
+    assert!(with_program_mib(&job) < 100.0, "{} MiB", machine_mib(&job));
     job.signal(Signal::SIGCONT);
     lab.await_commit("store");
     assert_eq!(lab.status("store")["epochs"], 1);
@@ -308,7 +307,7 @@ fn the_memory_of_statistics_does_not_grow_with_the_windows() {
         let mut command = lab.command(&format!("statistics {store} --by-neuron"));
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        let mib = peak_mib(Pid::from_raw(child.id().cast_signed()));
+        let mib = resident_mib(Pid::from_raw(child.id().cast_signed()));
         assert!(child.wait_with_output().unwrap().status.success());
         mib
     });
@@ -333,7 +332,7 @@ fn last_peak_mib(lab: &Lab, line: &str) -> f64 {
     while let WaitStatus::Stopped(_, signal) = waitpid(pid, None).unwrap() {
         ptrace::cont(pid, signal).unwrap();
     }
-    let mib = peak_mib(pid);
+    let mib = resident_mib(pid);
     ptrace::detach(pid, None).unwrap();
     assert!(child.wait().unwrap().success(), "{line}");
     mib
@@ -398,15 +397,6 @@ pub fn least_mib(lab: &Lab, options: &str) -> u32 {
     (100..).step_by(10).find(fits).unwrap()
 }
 
-/// What the processes of a machine have taken at most, without the pages of the program.
-pub fn private_peak_mib(job: &Job) -> f64 {
-    let private_kib = |pid: Pid| {
-        let status = Process::new(pid.as_raw()).ok()?.status().ok()?;
-        Some(status.vmhwm? - status.rssfile?)
-    };
-    job.workers().into_iter().chain([job.pid()]).filter_map(private_kib).sum::<u64>() as f64 / 1024.0
-}
-
 /// Waits for something that comes only after much state has been saved, for as long as parts of that come or go.
 pub fn after_saving(lab: &Lab, what: &str, has_happened: impl Fn() -> bool) {
     let entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten();
@@ -425,7 +415,7 @@ fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
     lab.run("store", 20.0, &options);
     let job = lab.start_run("store", &format!("{options} --window 20"));
     after_saving(&lab, "a commit", || lab.committed_ms("store") > 20.0);
-    let taken_mib = private_peak_mib(&job);
+    let taken_mib = machine_mib(&job);
     println!("{taken_mib} MiB of {limit_mib}");
     assert!(taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
 }
@@ -438,7 +428,7 @@ fn a_small_machine_loads_the_parts_of_a_large_one_within_its_memory() {
     let job =
         lab.start_run("store", &format!("--no-replan --timeout 1000 --window 20 --memory {limit_mib}MiB"));
     after_saving(&lab, "a commit", || lab.committed_ms("store") > 1.0);
-    let taken_mib = private_peak_mib(&job);
+    let taken_mib = machine_mib(&job);
     println!("{taken_mib} MiB of {limit_mib}");
     assert!(taken_mib < f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
 }
@@ -487,7 +477,7 @@ fn a_state_that_is_saved_bit_by_bit_has_the_traces_of_its_sources_only_once() {
 /// The same as [`assert_foretold`], for the build of one rank of a model that is too large to run.
 fn assert_build_is_foretold(lab: &Lab, options: &str) {
     let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");
-    let built_mib = number(&plan(lab, &format!("{options} --dry-run 0")), "peak_rss_mib");
+    let built_mib = built_mib(lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
     assert!(
         built_mib < 1.25 * planned_mib + 8.0,
         "{planned_mib:.0} MiB were planned and {built_mib:.0} taken"
@@ -585,7 +575,7 @@ fn a_machine_stays_within_the_plan_of_many_small_projections() {
     for lab in [many_projections(|_| json!(1e-5), &json!(1)), many_projections(drawn, &spread)] {
         let options = "--threads 1 --synapses drawn --window 50 --memory 1GiB";
         let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
-        let taken_mib = private_peak_mib(&settled_run(&lab, options, 0.0));
+        let taken_mib = machine_mib(&settled_run(&lab, options, 0.0));
         let report = format!("{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
         println!("{report}");
         assert!(taken_mib < 1.5 * planned_mib && planned_mib < 2.0 * taken_mib, "{report}");
@@ -603,7 +593,7 @@ fn a_dense_indegree_without_multapses_is_built_within_its_plan() {
     let lab = Lab::with_model(&json!({"populations": [population], "projections": [projection]}).to_string());
     let options = "--threads 1 --synapses drawn --memory 1GiB";
     let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
-    let built_mib = number(&plan(&lab, &format!("{options} --dry-run 0")), "peak_rss_mib");
+    let built_mib = built_mib(&lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
     assert!(built_mib < planned_mib, "{planned_mib:.0} MiB were planned and {built_mib:.0} taken");
 }
 
@@ -613,7 +603,7 @@ fn the_room_of_earlier_snapshots_does_not_add_up() {
     let lab = depressing(300_000, 0, 1);
     let options = "--threads 4 --window 0.5 --memory 2GiB";
     let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
-    let taken_mib = peak_mib(settled_run(&lab, options, 4.0).workers()[0]);
+    let taken_mib = resident_mib(settled_run(&lab, options, 4.0).workers()[0]) + RANK_PROGRAM_MIB;
     println!("{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
     assert!(taken_mib < 1.2 * planned_mib, "{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
 }

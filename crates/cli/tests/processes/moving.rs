@@ -10,7 +10,8 @@ use ranvier_store::{EpochRecord, Store};
 use serde_json::Value;
 
 use crate::lab::{Job, Lab, eventually};
-use crate::memory::{after_saving, least_mib, plastic, private_peak_mib};
+use crate::memory::{after_saving, least_mib, plastic};
+use crate::peaks::machine_mib;
 
 /// Every machine gets neurons, so each that joins makes some move.
 const JOINING: &str = "--machines 2 --address 127.0.0.1 --placement interleaved --no-replan --timeout 4";
@@ -67,7 +68,7 @@ fn neurons_go_through_the_store_where_there_is_no_room_to_hand_them_over() {
     after_saving(&lab, "both to work", || epochs(&lab).last().unwrap().members.len() == 2);
     let joined_ms = lab.committed_ms("store");
     after_saving(&lab, "a commit of both", || lab.committed_ms("store") > joined_ms);
-    let taken_mib = private_peak_mib(&first);
+    let taken_mib = machine_mib(&first);
     println!("{taken_mib} MiB of {limit_mib}");
     assert!(handovers(&lab) == 0 && taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
     drop((first, second));

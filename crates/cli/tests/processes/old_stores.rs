@@ -1,4 +1,4 @@
-//! Real stores of the formats 1 to 5. `old_stores/make.sh` has made them, and has noted what their releases read.
+//! Real stores of the formats 1 to 6. `old_stores/make.sh` has made them, and has noted what their releases read.
 
 use std::fs;
 use std::path::Path;
@@ -34,7 +34,7 @@ pub fn assert_reads_as_its_release_did(lab: &Lab, format: u32) {
 
 #[test]
 fn an_old_store_opens_whole() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let lab = lab_with(format);
         assert_reads_as_its_release_did(&lab, format);
         for store in ["parent", "fork"] {
@@ -52,7 +52,7 @@ fn an_old_store_opens_whole() {
 
 #[test]
 fn an_old_run_is_retired_whole_and_restored() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let lab = lab_with(format);
         for store in ["parent", "fork"] {
             for seed in 1..=4 {
@@ -71,7 +71,7 @@ fn an_old_run_is_retired_whole_and_restored() {
 
 #[test]
 fn an_old_run_is_removed_to_its_last_file_whether_it_is_current_or_retired() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let lab = lab_with(format);
         lab.stdout("remove fork");
         lab.stdout("restore fork");
@@ -115,7 +115,7 @@ fn either_header_of_format_3_stands_in_for_the_other() {
 
 #[test]
 fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
-    for format in 1..=5 {
+    for format in 1..=6 {
         let (lab, inputs) =
             (lab_with(format), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/old_stores"));
         let text = |name| fs::read_to_string(inputs.join(name)).unwrap();
@@ -162,12 +162,12 @@ fn the_script_that_made_old_runs_gets_them_back_until_it_overwrites() {
 
 #[test]
 fn the_refusal_to_extend_an_old_run_prints_the_command_that_forks_it() {
-    for (format, numerics) in [(4, 7), (5, 8)] {
+    for (format, numerics) in [(4, 7), (5, 8), (6, 9)] {
         let lab = lab_with(format);
         let before = files(&lab.path("parent"));
         let refusal = lab.refusal("run parent --out parent --duration 120");
         assert_eq!(files(&lab.path("parent")), before);
-        lab.stdout(refusal.split('`').nth(1).unwrap().strip_prefix("ranvier ").unwrap());
+        lab.stdout(printed_command(&refusal).unwrap());
 
         // The old release has made `fork` from the same state.
         for results in ["spikes", "voltages", "weights"] {
@@ -176,9 +176,35 @@ fn the_refusal_to_extend_an_old_run_prints_the_command_that_forks_it() {
             assert_eq!(ours, theirs, "{results} of format {format}");
         }
         let status = lab.status("parent-continued");
-        assert_eq!([&status["numerics"], &status["parent_numerics"]], [9, numerics]);
-        assert!(lab.stdout("status parent-continued").contains(&format!("9 (its parent had {numerics})")));
+        assert_eq!([&status["numerics"], &status["parent_numerics"]], [10, numerics]);
+        assert!(lab.stdout("status parent-continued").contains(&format!("10 (its parent had {numerics})")));
     }
+}
+
+/// The words after `ranvier` of the command that a refusal prints.
+fn printed_command(refusal: &str) -> Option<&str> {
+    refusal.split('`').find_map(|it| it.strip_prefix("ranvier "))
+}
+
+#[test]
+fn the_printed_fork_has_the_model_and_the_options_of_the_refused_launch() {
+    let lab = lab_with(6);
+    let lesion =
+        r#"populations.E.assignments=[{"time":100,"variable":"V_m","value":-90,"this_run_only":true}]"#;
+    let options = format!("--duration 120 --set {lesion} --set rate_limit=5000 --keep-state-at 110");
+    let refusal = lab.refusal(&format!("run parent --out=parent --change-at 80 {options}"));
+    let command = format!("{} {}", env!("CARGO_BIN_EXE_ranvier"), printed_command(&refusal).expect(&refusal));
+    assert!(Command::new("sh").args(["-c", &command]).current_dir(lab.path("")).status().unwrap().success());
+
+    lab.stdout(&format!("run parent --from parent@80 --out expected {options}"));
+    assert_eq!(lab.stdout("spikes parent-continued"), lab.stdout("spikes expected"));
+    assert_ne!(
+        lab.stdout("spikes parent-continued"),
+        lab.stdout("spikes fork"),
+        "the assignment has no effect"
+    );
+    assert_eq!(lab.status("parent-continued")["kept_states_ms"], serde_json::json!([110.0]));
+    assert!(command.contains("rate_limit=5000"), "{command}");
 }
 
 #[test]
@@ -190,7 +216,7 @@ fn below_numerics_7_the_refusal_names_the_release_that_resumes_it() {
 
 #[test]
 fn a_repair_gives_an_old_run_its_spikes_again_and_never_another_state() {
-    for format in 4..=5 {
+    for format in 4..=6 {
         let lab = lab_with(format);
         let states = files(&lab.path("parent/state"));
         for epoch in ["epoch-1", "epoch-2"] {

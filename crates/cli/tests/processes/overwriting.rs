@@ -214,3 +214,17 @@ fn of_two_launches_that_race_to_overwrite_neither_is_told_to_overwrite() {
         lab.stdout("verify store");
     }
 }
+
+#[test]
+fn a_removed_run_does_not_choose_the_model_of_the_next() {
+    let lab = Lab::new();
+    lab.run("base", 20.0, "");
+    let from_base =
+        |out: &str| lab.json(&format!("run base --out {out} --duration 20 --threads 1 --overwrite"));
+    let earlier = from_base("store");
+    lab.run("base", 40.0, "--change-at 20 --set populations.A/E.params.I_e=500");
+    lab.stdout("remove store");
+    let (again, elsewhere) = (from_base("store"), from_base("new"));
+    assert_eq!(again["spike_digest"], elsewhere["spike_digest"]);
+    assert_ne!(again["spike_digest"], earlier["spike_digest"]);
+}

@@ -199,16 +199,25 @@ fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
     let lab = Lab::new();
     let _job = lab.start_run("store", "");
     lab.await_commit("store");
-    for is_deleted in [true, false] {
-        let spoil = || {
-            for path in fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path()) {
-                _ = if is_deleted { fs::remove_file(path) } else { fs::write(path, "{") };
-            }
-        };
-        spoil();
-        assert_ne!(lab.status("store")["state"], "stopped");
-        spoil();
-        assert!(lab.refusal("remove store").contains("is live"));
+    let heartbeat = || {
+        let mut paths = fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| !path.to_string_lossy().contains('~'))
+    };
+    for content in [Some("{"), Some(""), None] {
+        for line in ["status store", "remove store"] {
+            // Each answer has to be right. But the machine mends its heartbeat, so only one that came before that ends the case.
+            eventually("an answer while the heartbeat is spoilt", || {
+                let Some(path) = heartbeat() else { return false };
+                content.map_or_else(|| fs::remove_file(&path), |text| fs::write(&path, text)).unwrap();
+                if line == "status store" {
+                    assert_ne!(lab.json(line)["state"], "stopped", "with the heartbeat {content:?}");
+                } else {
+                    let refusal = lab.refusal(line);
+                    assert!(refusal.contains("is live"), "with the heartbeat {content:?}: {refusal}");
+                }
+                fs::read_to_string(&path).ok().as_deref() == content
+            });
+        }
     }
 }
 

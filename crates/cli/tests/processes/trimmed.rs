@@ -36,7 +36,7 @@ fn it_is_restored_with_its_changes_and_states_and_without_its_parent() {
     let said = String::from_utf8(lab.command(&restore).output().unwrap().stderr).unwrap();
     assert!(said.contains("those are this release's"), "{said}");
     assert_is_restored(&lab);
-    assert_eq!(lab.status("store")["state_numerics"], 9);
+    assert_eq!(lab.status("store")["state_numerics"], 10);
 }
 
 #[test]
@@ -91,6 +91,6 @@ fn only_new_runs_have_a_format_that_its_release_cannot_read() {
         let record: Value =
             serde_json::from_slice(&fs::read(lab.path("store").join(&file)).unwrap()).unwrap();
         let is_new = file.contains(new["run_id"].as_str().unwrap());
-        assert_eq!(record["body"]["format"], if is_new { 6 } else { 4 }, "{file}");
+        assert_eq!(record["body"]["format"], if is_new { 7 } else { 4 }, "{file}");
     }
 }

@@ -18,7 +18,7 @@ use super::lead::{value_bytes, waiting_bytes};
 use super::{RankMemory, Resources};
 use crate::host;
 
-/// What a rank's process holds before it builds anything.
+/// What the process of a rank holds before it builds anything, and that of a machine before it passes anything on.
 const PROCESS_BYTES: u64 = 3 << 20;
 /// The program's own pages. They show in every process's resident size, but a machine holds them once.
 const PROGRAM_BYTES: u64 = 8 << 20;
@@ -140,7 +140,9 @@ impl PlanNeeds<'_> {
         let beside_engine = waiting_bytes(machine, engine.received_bytes)
             .saturating_add(value_bytes(self.network, machine, values))
             .saturating_add(PROCESS_BYTES + self.resources.description.bytes_a_rank(machine));
-        let least_bytes = least.saturating_add(beside_engine).saturating_add(output.least_bytes());
+        let machine_process_bytes = PROCESS_BYTES / u64::from(machine.ranks);
+        let least_bytes = (least.saturating_add(beside_engine))
+            .saturating_add(output.least_bytes().saturating_add(machine_process_bytes));
         let spare_bytes = (machine.memory_bytes / u64::from(machine.ranks)).saturating_sub(least_bytes);
         let snapshot_bytes = output.snapshot_bytes.min(spare_bytes / 2);
         Need {
@@ -148,7 +150,7 @@ impl PlanNeeds<'_> {
             expected_bytes: expected
                 .saturating_add(beside_engine)
                 .saturating_add(PROGRAM_BYTES + output.rank_bytes + snapshot_bytes),
-            machine_bytes: output.machine_bytes,
+            machine_bytes: output.machine_bytes + machine_process_bytes,
             // A state is often a little larger than foretold, and its last bytes must not have to wait for the store.
             snapshot_bytes: (output.snapshot_bytes.saturating_add(output.snapshot_bytes / 8))
                 .min(spare_bytes / 2),

@@ -4,7 +4,7 @@
 //! square of their number. So the record of such a commit begins with an [`Outline`], and a follower reads only that:
 //!
 //! ```text
-//! {"crc32":"…","body":{"format":6,"number":7,"writer":"…","follows":{…},"outline":{…},"rest":{…},"record":{"commit":{…}}}}
+//! {"crc32":"…","body":{"format":7,"number":7,"writer":"…","follows":{…},"outline":{…},"rest":{…},"record":{"commit":{…}}}}
 //!  └─────────────────────────────── the head, which a follower reads ───────────────────────────┘└─────── the rest ──────┘
 //! ```
 //!

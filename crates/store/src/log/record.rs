@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::{Author, EditSummary, EnclosedOutput, KeepSchedule, KeptStates, RunId, StretchCounts};
 
 /// The version of `docs/store-format.md` that new runs have. The earlier ones are read too.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -269,7 +269,7 @@ impl TargetVariables {
     pub fn load(&mut self, prefix: &str, first: usize, states: &NeuronStates) -> Result<(), StateError> {
         let rings = self.variables.iter_mut().map(|it| &mut it.recent).enumerate();
         for (nth, recent) in rings.filter(|it| it.1.steps() > 1) {
-            // Before format 6 no list was packed.
+            // Before format 7 no list was packed.
             let old_name = format!("{prefix}recent.{nth}");
             let is_old = states.column(&old_name).is_some();
             let name = if is_old { old_name } else { format!("{prefix}recent_packed.{nth}") };

@@ -1,6 +1,5 @@
 //! Completing an edit of weights with the ranges in which it leaves its lists.
 
-use ranvier_engine::NUMERICS_VERSION;
 use ranvier_model::Edit;
 
 use super::Controller;
@@ -20,9 +19,9 @@ impl Controller {
         edit: Edit,
         script: &mut dyn Script,
     ) -> Result<Edit, ControlError> {
-        // A run of older numerics has saved no such answers, and a script that only follows it needs none.
+        // A script that only follows a run without such answers needs none.
         if self.is_in_the_past(script).await?
-            && self.course.past.as_ref().is_some_and(|it| it.history.header().numerics < NUMERICS_VERSION)
+            && self.course.past.as_ref().is_some_and(|it| !it.history.header().saves_ranges())
         {
             return Ok(edit);
         }
