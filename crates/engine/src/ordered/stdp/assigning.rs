@@ -44,7 +44,11 @@ impl WeightAssignments {
 
     /// The numbers of the synapses that an `assignment` is for, in order.
     pub fn numbers(&self, table: &SynapseTable, assignment: &WeightAssignment) -> Vec<usize> {
-        self.chosen(table, &assignment.sources, &assignment.targets).map(|(_, number)| number).collect()
+        let chosen = self.chosen(table, &assignment.sources, &assignment.targets);
+        let mut numbers = Vec::from_iter(chosen.map(|(_, number)| number));
+        // Growing by doubling can leave room for as many again, beside the values that the caller copies next.
+        numbers.shrink_to_fit();
+        numbers
     }
 
     /// Makes it to the `values` of those synapses. An error has the neuron that it does not fit.
