@@ -270,7 +270,7 @@ impl<'a> Checker<'a> {
             (Some(None), _) | (_, "inf") => self.solver.unknown(),
             (_, "t" | "dt") => Dimension::TIME.into(),
             (_, "I_stim") if self.is_strict => Dimension::CURRENT.into(),
-            (_, "e" | "pi" | "not_refractory" | "t_in_timesteps") => Dimension::PURE.into(),
+            (_, "e" | "pi" | "not_refractory" | "undelayed" | "t_in_timesteps") => Dimension::PURE.into(),
             _ if name.ends_with(crate::OF_TARGET) => self.solver.unknown(),
             _ if name == "xi" || name.starts_with("xi_") => match self.is_strict {
                 true => Dimension::TIME.to_the(-0.5).into(),

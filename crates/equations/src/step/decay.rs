@@ -28,7 +28,11 @@ impl StepDecay {
 
     /// That of a `variable` which has this `new` value after a step without a spike, if it does nothing else.
     pub(super) fn of(graph: &Graph, system: &System, variable: usize, new: Id) -> Option<Self> {
-        let takes_input = system.receptors.iter().flat_map(|it| &it.statements).any(|it| it.0 == variable);
+        let takes_input = system
+            .receptors
+            .iter()
+            .flat_map(|it| it.statements.iter().chain(&it.early_statements))
+            .any(|it| it.0 == variable);
         let old = Some(system.variables[variable].value).filter(|_| !takes_input)?;
         let (factors, is_fused) = match graph.node(new) {
             GraphNode::Apply(Operation::FusedMultiplyAdd, operands) if operands[2] == old => {

@@ -172,9 +172,7 @@ pub fn programs(
     let end = neuron.with_result(result);
 
     if !takes_sums {
-        let time = graph.slot(Slot::Time);
-        let end_of_step = graph.add(time, system.dt_ms);
-        arrival = arrivals_one_by_one(graph, system, end_of_step, &mut begin);
+        arrival = arrivals_one_by_one(graph, system, false, &mut begin);
     }
     Ok(SymbolicStep {
         programs: with_previous_values(graph, system, [begin, substep, arrival, end]),
@@ -188,11 +186,10 @@ pub fn early_input(graph: &mut Graph, system: &System, state_len: usize) -> [Slo
     let (mut begin, mut arrival) = (Vec::new(), Vec::new());
     let mut neuron = SymbolicNeuron::new(graph, system);
     if system.receptors.iter().any(|receptor| receptor.is_per_spike) {
-        let time = neuron.time;
-        arrival = arrivals_one_by_one(neuron.graph, system, time, &mut begin);
+        arrival = arrivals_one_by_one(neuron.graph, system, true, &mut begin);
     } else {
         neuron.previous = neuron.values.clone();
-        neuron.take_nonzero_sums();
+        neuron.take_early_sums();
     }
     let mut end = neuron.assignments();
     end.extend((end.len()..state_len).map(|nth| (Slot::State(nth), graph.slot(Slot::State(nth)))));
@@ -201,14 +198,20 @@ pub fn early_input(graph: &mut Graph, system: &System, state_len: usize) -> [Slo
     with_previous_values(graph, system, [begin, Vec::new(), arrival, end])
 }
 
-/// The program that takes one spike at this `time`. It has the program that `begin`s say whether any are waiting.
-fn arrivals_one_by_one(graph: &mut Graph, system: &System, time: Id, begin: &mut SlotUpdates) -> SlotUpdates {
+/// The program that takes one spike, at the beginning of the step if it `is_early` and else at its end. It has the program that
+/// `begin`s say whether any are waiting.
+fn arrivals_one_by_one(
+    graph: &mut Graph,
+    system: &System,
+    is_early: bool,
+    begin: &mut SlotUpdates,
+) -> SlotUpdates {
     let weights = Vec::from_iter((0..system.receptors.len()).map(Slot::Weight));
     let all = Vec::from_iter(weights.iter().map(|&slot| graph.slot(slot)));
     begin.push((Slot::SpikesWaiting, any_nonzero(graph, &all)));
-    let mut neuron = SymbolicNeuron::new(graph, system);
-    neuron.time = time;
-    let left = neuron.take_some_input();
+    let neuron = SymbolicNeuron::new(graph, system);
+    let mut neuron = if is_early { neuron } else { neuron.at_end_of_step() };
+    let left = neuron.take_some_input(is_early);
     let mut arrival = neuron.assignments();
     arrival.push((Slot::SpikesWaiting, any_nonzero(graph, &left)));
     arrival.extend(weights.into_iter().zip(left));

@@ -93,22 +93,23 @@ impl<'a> SymbolicNeuron<'a> {
         }
     }
 
-    /// The same, but a sum of 0 does not even change the sign of a variable that is 0. So it is as good as no input at all.
-    pub fn take_nonzero_sums(&mut self) {
+    /// The same for early input. A sum of 0 does not even change the sign of a variable that is 0, so it is as good as no input at all.
+    pub fn take_early_sums(&mut self) {
         for (nth, receptor) in self.system.receptors.iter().enumerate() {
             let (before, sum) = (self.values.clone(), self.graph.slot(Slot::Weight(nth)));
-            self.run(&receptor.statements);
+            self.run(&receptor.early_statements);
             self.undo_unless(sum, before);
         }
     }
 
     /// Takes one spike at a receptor that needs them one by one, and the whole sum at another. A receptor waits until
     /// those before it are done. Gives what is left of each [`Slot::Weight`].
-    pub fn take_some_input(&mut self) -> Vec<Id> {
+    pub fn take_some_input(&mut self, is_early: bool) -> Vec<Id> {
         let (mut left, mut is_its_turn) = (Vec::new(), self.graph.constant(1.0));
         for (nth, receptor) in self.system.receptors.iter().enumerate() {
             let sum = self.graph.slot(Slot::Weight(nth));
-            let (mut statements, mut rest) = (receptor.statements.clone(), self.graph.constant(0.0));
+            let (mut statements, mut rest) =
+                (receptor.statements_for(is_early).clone(), self.graph.constant(0.0));
             if receptor.is_per_spike {
                 let weight = self.graph.slot(Slot::SpikeWeight(nth));
                 let one_spike = Substitution::from([(sum, weight)]);

@@ -162,7 +162,11 @@ impl<'a> System<'a> {
 
     /// Random numbers do not count, since they are drawn once for each spike.
     fn changes_between_spikes(&self, slot: Slot) -> bool {
-        let mut statements = self.receptors.iter().flat_map(|it| &it.statements).chain(&self.update);
+        let mut statements = self
+            .receptors
+            .iter()
+            .flat_map(|it| it.statements.iter().chain(&it.early_statements))
+            .chain(&self.update);
         match slot {
             Slot::State(nth) => {
                 self.variables[nth].derivative.is_some() || statements.any(|&(written, _)| written == nth)

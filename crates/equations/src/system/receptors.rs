@@ -7,14 +7,26 @@ use crate::graph::{Graph, Id};
 use crate::machine::Slot;
 use crate::syntax;
 
+/// The condition that holds in a receptor for spikes with a delay of 0.
+pub const UNDELAYED: &str = "undelayed";
+
 pub struct ReceptorCode {
     pub name: String,
     /// Its place in the definition.
     pub text: usize,
     /// With [`Slot::Weight`] for `weight`.
     pub statements: Statements,
+    /// The same for spikes with a delay of 0.
+    pub early_statements: Statements,
     /// Whether they have to be run for each spike. If not, running them once on the sum of the weights does the same.
     pub is_per_spike: bool,
+}
+
+impl ReceptorCode {
+    /// Its statements for input that `is_early`, or is not.
+    pub fn statements_for(&self, is_early: bool) -> &Statements {
+        if is_early { &self.early_statements } else { &self.statements }
+    }
 }
 
 pub fn lower<'a>(scope: &mut Scope<'a, '_>, texts: &'a [(String, String)]) -> Result<Vec<ReceptorCode>> {
@@ -30,10 +42,20 @@ pub fn lower<'a>(scope: &mut Scope<'a, '_>, texts: &'a [(String, String)]) -> Re
             }
             let weight = scope.graph.slot(Slot::Weight(receptors.len()));
             scope.weight = Some(weight);
-            let statements = scope.statements(origin, &parsed, binding)?;
-            scope.weight = None;
-            let is_per_spike = !can_take_a_sum(scope.graph, &statements, weight);
-            receptors.push(ReceptorCode { name, text: at, statements, is_per_spike });
+            let mut statements = scope.statements(origin, &parsed, binding)?;
+            let mut early_statements = statements.clone();
+            if parsed.iter().flat_map(|it| it.value.names()).any(|it| it.name == UNDELAYED)
+                && !scope.declares(UNDELAYED)
+            {
+                scope.is_undelayed = true;
+                early_statements = scope.statements(origin, &parsed, binding)?;
+                // The solvers treat a variable otherwise if input reaches it, and only early input reaches these.
+                statements.retain(|&(variable, value)| value != scope.graph.slot(Slot::State(variable)));
+            }
+            (scope.weight, scope.is_undelayed) = (None, false);
+            let is_per_spike =
+                [&statements, &early_statements].iter().any(|it| !can_take_a_sum(scope.graph, it, weight));
+            receptors.push(ReceptorCode { name, text: at, statements, early_statements, is_per_spike });
         }
     }
     Ok(receptors)

@@ -58,6 +58,8 @@ pub struct Scope<'a, 'b> {
     pub not_refractory: Id,
     /// What `weight` stands for, while a receptor is lowered.
     pub weight: Option<Id>,
+    /// What `undelayed` stands for meanwhile.
+    pub is_undelayed: bool,
     /// What each [`Slot::Sum`] stands for. It is `None` in a neuron, which has no such sums.
     pub target_sums: Option<Vec<TargetSum>>,
     usage: Usage<'a>,
@@ -90,6 +92,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             not_refractory: graph.slot(Slot::Local(0)),
             graph,
             weight: None,
+            is_undelayed: false,
             target_sums: None,
             usage,
             equations: origin,
@@ -229,6 +232,11 @@ impl<'a, 'b> Scope<'a, 'b> {
             }
         }
         Ok(lowered)
+    }
+
+    /// Whether the model has a parameter, a variable or an expression with this `name`.
+    pub fn declares(&self, name: &str) -> bool {
+        self.declared.contains_key(name)
     }
 
     /// Lowers an `expression` that gives the name of an `equation` its value or its derivative.

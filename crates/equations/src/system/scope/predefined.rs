@@ -8,6 +8,7 @@ use crate::graph::Id;
 use crate::machine::Slot;
 use crate::syntax::Name;
 use crate::system::functions::{self, TypedNode};
+use crate::system::receptors::UNDELAYED;
 use crate::system::rounding;
 use crate::units::{self, Quantity};
 
@@ -44,6 +45,9 @@ impl<'a> Scope<'a, '_> {
                 Some(weight) => weight.into(),
                 None => return origin.refuse("only a receptor has a weight", "add it to a variable there"),
             },
+            UNDELAYED if self.weight.is_some() && origin.part != self.equations.part => {
+                TypedNode::condition(self.graph.constant(self.is_undelayed.into()))
+            }
             _ if name == "xi" || name.starts_with("xi_") => self.white_noise(origin, name)?.into(),
             _ => match Quantity::named(name).filter(|_| units::is_unit_in_expressions(name)) {
                 Some(unit) => self.graph.constant(unit.held()).into(),
