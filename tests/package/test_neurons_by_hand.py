@@ -256,10 +256,11 @@ def by_delay(run: rv.Run, variable: str) -> Values:
 def solved(name: str, neuron: Neuron, spike: Input, onsets: Values, times: Values) -> Values:
     """The first variable at some `times`, if the spike acts from each of the `onsets`."""
     p, state, values = parameters(name), np.array(neuron.initial, float), np.empty_like(times)
+    kernel = spike.kernel or np.zeros_like
     for count, span in enumerate(itertools.pairwise([0, *onsets, END + DT])):
 
         def slopes(t: float, y: Values, began: Values = onsets[:count]) -> list[float]:
-            opened = spike.kernel(t - began).sum() if spike.kernel else 0
+            opened = kernel(t - began).sum()
             return neuron.slopes(p, y, spike.weight * opened * spike.force(y[0]))
 
         solution = solve_ivp(slopes, span, state, "LSODA", dense_output=True, rtol=1e-10, atol=1e-12)

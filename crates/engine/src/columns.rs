@@ -1,5 +1,7 @@
 //! The columns in which a projection saves the state of its synapses, beside that of their targets.
 
+use std::collections::BTreeSet;
+
 use ranvier_model::{ElementType, NeuronStates, StateColumn};
 
 use crate::StateError;
@@ -55,6 +57,22 @@ pub fn read_values<'a, T, const N: usize>(
 ) -> Result<impl Iterator<Item = T> + use<'a, T, N>, StateError> {
     let column = states.column(name).filter(|column| column.element.bytes() == N);
     Ok(column.ok_or_else(|| missing(states, name))?.values.as_chunks().0.iter().copied().map(from_bytes))
+}
+
+/// An error if some `states` have a column that is not among the `loaded` ones, since what it holds would be lost in silence.
+pub fn check_all_loaded(states: &NeuronStates, loaded: &BTreeSet<String>) -> Result<(), StateError> {
+    /// Parts of names that earlier releases have saved, and what a load takes each for.
+    const OLD_NAMES: [(&str, &str); 2] =
+        [("refractory.steps_left", "refractory.step"), (".recent.", ".recent_packed.")];
+    let is_loaded = |name: &str| {
+        loaded.contains(name) || OLD_NAMES.iter().any(|(old, new)| loaded.contains(&name.replace(old, new)))
+    };
+    let spare = states.columns.iter().find(|it| !it.is_common() && !is_loaded(&it.name));
+    spare.map_or(Ok(()), |it| Err(spare_column(states, it)))
+}
+
+pub fn spare_column(states: &NeuronStates, column: &StateColumn) -> StateError {
+    StateError::SpareColumn { neuron: states.neurons.start, column: column.name.clone() }
 }
 
 pub fn missing(states: &NeuronStates, name: &str) -> StateError {

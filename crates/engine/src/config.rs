@@ -124,6 +124,8 @@ pub enum BuildError {
 pub enum StateError {
     #[error("the saved state of neuron {neuron} has no {column} of the kind that this model needs")]
     MissingColumn { neuron: NeuronId, column: String },
+    #[error("the saved state of neuron {neuron} has {column}, for which this model has no place")]
+    SpareColumn { neuron: NeuronId, column: String },
     #[error("the saved state lacks neuron {0}")]
     MissingNeuron(NeuronId),
     #[error("the saved state has neuron {0} twice")]

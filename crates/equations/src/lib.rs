@@ -57,7 +57,8 @@ pub mod math {
 pub use step::{MOST_SUBSTEPS, StepDecay, StepOutcome, StepRoutine};
 pub use synapse::{
     CompiledSynapse, DriftingWeight, EventRoutines, OF_SOURCE, OF_TARGET, ReadOfSource, SharedForm,
-    SharedVariables, SummedVariable, Sweep, SynapseDefinition, SynapsePass, SynapsePasses, TargetVariable,
+    SharedVariables, SummedVariable, Sweep, SynapseDefinition, SynapsePass, SynapsePasses, TargetStatements,
+    TargetVariable,
 };
 pub use syntax::NumberKind;
 pub use system::nearest_steps;

@@ -95,6 +95,15 @@ impl EquationModel {
 }
 
 impl SynapseEquations {
+    /// Whether its `post_update` or `post_event` reads a value that may be its projection's own, and may change in the course of a run.
+    pub fn can_change_target_statements(&self) -> bool {
+        let is_of_target = |name: &str| {
+            name.strip_suffix(ranvier_equations::OF_TARGET)
+                .is_some_and(|name| self.params_of_target.iter().any(|it| it == name))
+        };
+        !self.compiled.target_statements.other_parameters.iter().all(|it| is_of_target(it))
+    }
+
     /// As [`EquationModel::only_initializes`]. A parameter of the target is that population's to judge.
     pub(crate) fn only_initializes(&self, parameter: &str) -> bool {
         let SynapseDefinition {

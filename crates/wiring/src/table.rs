@@ -189,6 +189,7 @@ impl SynapseTable {
     pub fn rows_onto(&self, places: Range<usize>) -> impl Iterator<Item = (NeuronId, Range<usize>)> {
         let rows = self
             .rows()
+            .take(if places.is_empty() { 0 } else { usize::MAX })
             .map(move |(source, row)| (source, self.records.onto(row, &places, self.neurons.len())));
         rows.filter(|(_, synapses)| !synapses.is_empty())
     }

@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
-use ranvier_model::{NeuronId, NeuronStates, Payload, Step};
+use ranvier_model::{NeuronId, NeuronStates, Payload, StateColumn, Step};
 use ranvier_wiring::FixedPointScale;
 
 use super::output::BlockOutput;
 use super::progress::Progress;
+use crate::columns::check_all_loaded;
 use crate::coupling::{ValueWriter, WriterProgress};
 use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, ListStates, PartialInput, Preparation, STEPS_AHEAD,
@@ -166,10 +167,16 @@ impl BlockState {
     /// The state of those of its neurons that are `wanted`. Several `threads` may share the copying.
     pub fn save(&mut self, wanted: &Range<NeuronId>, threads: Threads) -> Option<NeuronStates> {
         let mut states = self.neurons.save(wanted)?;
-        self.ordered.iter_mut().for_each(|input| states.columns.extend(input.save(&states.neurons, threads)));
-        states.columns.extend(self.lists.save(&states.neurons));
-        self.factors.iter().for_each(|factors| states.columns.extend(factors.save(&states.neurons)));
+        states.columns.extend(self.synaptic_columns(&states.neurons, threads));
         Some(states)
+    }
+
+    fn synaptic_columns(&mut self, neurons: &Range<NeuronId>, threads: Threads) -> Vec<StateColumn> {
+        let mut columns =
+            Vec::from_iter(self.ordered.iter_mut().flat_map(|input| input.save(neurons, threads)));
+        columns.extend(self.lists.save(neurons));
+        columns.extend(self.factors.iter().flat_map(|factors| factors.save(neurons)));
+        columns
     }
 
     /// About how large that is.
@@ -194,11 +201,20 @@ impl BlockState {
         self.fault()
     }
 
-    pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+    /// Takes over the `states`. They must have no column but those that it would then save, and some `others` that the caller loads.
+    pub fn load(
+        &mut self,
+        states: &NeuronStates,
+        others: Vec<StateColumn>,
+        threads: Threads,
+    ) -> Result<(), StateError> {
         self.neurons.load(states)?;
         self.lists.load(states)?;
         self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
-        self.ordered.iter_mut().try_for_each(|input| input.load(states))
+        self.ordered.iter_mut().try_for_each(|input| input.load(states))?;
+        let first = self.neurons.ids().start;
+        let columns = self.synaptic_columns(&(first..first), threads).into_iter().chain(others);
+        check_all_loaded(states, &columns.map(|it| it.name).chain(self.neurons.column_names()).collect())
     }
 }
 

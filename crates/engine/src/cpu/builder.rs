@@ -299,7 +299,9 @@ impl Builder {
                 let mut block = BlockState::new(neurons, inputs, lists, factors);
                 if step > 0 {
                     block.neurons.await_state();
-                    holding(states, block.neurons.ids()).iter().try_for_each(|states| block.load(states))?;
+                    holding(states, block.neurons.ids())
+                        .iter()
+                        .try_for_each(|states| block.load(states, Vec::new(), self.pool.threads(1)))?;
                 }
                 Ok((block.neurons.ids().start, block))
             },

@@ -9,7 +9,7 @@ use ranvier_model::{NeuronId, NeuronStates};
 use super::block::Block;
 use super::{CpuEngine, holding};
 use crate::StateError;
-use crate::ordered::Synapses;
+use crate::ordered::{Synapses, with_present_groups};
 
 /// Copying so much state takes longer than waking a thread.
 const BYTES_FOR_A_THREAD: usize = 2 << 20;
@@ -99,13 +99,15 @@ impl CpuEngine {
             }
         }
         // Synapses lie by source and are saved by target, so each piece costs a search in all rows of its block.
-        let (values, now) = (&self.builder.values, self.step);
+        let (network, values, pool, now) =
+            (&*self.network, &self.builder.values, &self.builder.pool, self.step);
         let load = |(block, mut pieces): (&Block, Vec<NeuronStates>)| {
             pieces.sort_by_key(|piece| piece.neurons.start);
             let mut runs = pieces.chunk_by(NeuronStates::is_followed_by);
             runs.try_for_each(|run| {
-                let states = NeuronStates::join(run);
-                block.state().load(&states)?;
+                let states = with_present_groups(network, block.population, NeuronStates::join(run), now)?;
+                let in_flight = values.save(block.population, &(block.ids.start..block.ids.start), now);
+                block.state().load(&states, in_flight, pool.threads(1))?;
                 values.load(block.population, &states, now)
             })
         };

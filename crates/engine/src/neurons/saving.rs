@@ -60,6 +60,12 @@ impl Neurons {
         Some(NeuronStates { neurons, columns })
     }
 
+    /// The names of those columns.
+    pub fn column_names(&self) -> impl Iterator<Item = String> {
+        let refractory = self.schema.has_refractory_through.then(|| REFRACTORY_THROUGH.to_owned());
+        self.schema.variables.iter().cloned().chain(refractory)
+    }
+
     pub fn state_bytes(&self, wanted: &Range<NeuronId>) -> usize {
         self.among(wanted).map_or(0, |(neurons, _)| neurons.len() * self.schema.bytes_each())
     }

@@ -5,6 +5,7 @@
 //! with a state of its own cannot be. So it takes its steps together with the block's neurons, and is saved with them.
 //! Other threads can only help the block's own thread with the step at hand.
 
+mod groups;
 mod parameters;
 mod pending;
 mod sizes;
@@ -23,6 +24,7 @@ use ranvier_model::{
 
 use ranvier_wiring::Listing;
 
+pub use self::groups::grouped;
 pub use self::sizes::{
     TracedSources, archive_bytes, awaited_ms_each, bytes, probe_bytes, saved_bytes_each, source_bytes,
     usual_archive_bytes_each,
@@ -30,6 +32,7 @@ pub use self::sizes::{
 use self::stdp::{Agenda, ReadVariable, StdpInput, StdpScratch};
 pub use self::stdp::{
     OpenTasks, SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, SavedSynapses, SourceTraces, Synapses, pairing_steps,
+    with_present_groups,
 };
 use self::tsodyks::TsodyksInput;
 use crate::coupling::ValueHistories;
@@ -163,34 +166,6 @@ impl OrderedScratch {
         let (scratch, agenda) = &mut **self.0.get_or_insert_with(new);
         (scratch, agenda)
     }
-}
-
-/// Sorts the projections onto one population that [have state](ranvier_model::Projection::has_state) into inputs. Those that learn
-/// share one if they need the same of their targets. Those with a pass before each step share one only if they have one number.
-pub fn grouped(network: &Network, projections: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
-    let needs = |index: usize| {
-        let projection = &network.projections[index];
-        let equations = projection.synapse_equations();
-        projection.stdp().map(|_| {
-            equations.map(|it| {
-                (
-                    &it.compiled.target_variables,
-                    &it.compiled.post_update,
-                    &it.compiled.post_event,
-                    (it.definition.is_lazy, it.pairing_ms.is_some()),
-                    projection.has_step_pass().then_some(projection.number),
-                )
-            })
-        })
-    };
-    let mut groups = Vec::<Vec<usize>>::new();
-    for index in projections.filter(|&it| !network.projections[it].is_modulator()) {
-        match groups.iter_mut().find(|group| needs(index).is_some() && needs(group[0]) == needs(index)) {
-            Some(group) => group.push(index),
-            None => groups.push(vec![index]),
-        }
-    }
-    groups
 }
 
 /// Builds the input for the synapses of one such group, as they are at time 0.

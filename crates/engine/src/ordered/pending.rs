@@ -77,6 +77,14 @@ impl PendingEvents {
     /// How many columns they are saved in.
     pub const COLUMNS: usize = 2;
 
+    /// What their names have in common.
+    pub const STEM: &str = "pending_";
+
+    /// The names of the columns for the steps and the weights, which begin with a `prefix`.
+    pub fn names(prefix: &str) -> [String; Self::COLUMNS] {
+        ["steps", "weights"].map(|quantity| format!("{prefix}{}{quantity}", Self::STEM))
+    }
+
     /// An empty queue for the events of so many `synapses` onto so many `neurons`, which wait for at most so many `steps`. The names
     /// of its columns begin with the `prefix`.
     pub fn new(
@@ -89,11 +97,10 @@ impl PendingEvents {
         let buckets = Buckets::new(neurons);
         let events = 2.0 * TYPICAL_SPIKES_EACH * synapses as f64 / f64::from(buckets.segments);
         let buffer = DelayBuffer::with_buckets_a_step(synapses, steps + 1, events, buckets.segments);
-        let names = ["steps", "weights"].map(|quantity| format!("{prefix}pending_{quantity}"));
         Self {
             receptor,
             is_early: false,
-            names,
+            names: Self::names(prefix),
             buckets,
             buffer,
             coming: 0,

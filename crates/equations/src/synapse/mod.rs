@@ -9,6 +9,7 @@ mod clocked;
 mod events;
 mod holders;
 mod lowering;
+mod of_target;
 mod passes;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ pub use self::clocked::SummedVariable;
 pub use self::events::{DriftingWeight, EventRoutines, SharedForm, SharedVariables};
 use self::holders::Dependencies;
 use self::lowering::{Holder, Lowering};
+pub use self::of_target::TargetStatements;
 pub use self::passes::{Sweep, SynapsePass, SynapsePasses};
 use crate::compiled::Requirement;
 use crate::definition::{Definition, Parameter, SolverMethod, Usage};
@@ -109,6 +111,8 @@ pub struct CompiledSynapse {
     pub post_update: Option<Routine>,
     /// Its [`Slot::Result`] is 1 if the target has an event.
     pub post_event: Option<Routine>,
+    /// What those two say.
+    pub target_statements: TargetStatements,
     /// Whether the derivative of another variable reads `w`.
     pub is_weight_followed: bool,
 }
@@ -328,10 +332,11 @@ impl SynapseDefinition {
             passes_on: self.passes_on()?,
             summed,
             requirements: self.requirements(&mut model)?,
-            fixed_names,
             post_update: model
                 .update_of_target(TextLocation::field("post_update", &self.post_update), target_variables)?,
             post_event: self.post_event(&mut model)?,
+            target_statements: self.target_statements(&equations, usage, &fixed_names)?,
+            fixed_names,
             events,
             is_weight_followed: model.is_weight_followed(),
             shared: self.shared_form(&mut model, &dependencies, neuron_variables, has_one_delay)?,

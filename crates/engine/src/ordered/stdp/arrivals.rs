@@ -16,9 +16,8 @@ impl PlasticProjection {
             return self.visit(Event::CatchUp, now, None, targets, scratch);
         };
         // The events of these steps may have reached a synapse since the last pass.
-        let way = |delay: Step| delay - synapses.axonal_steps + Step::from(synapses.sees_target_at_once);
-        let after = last.saturating_sub(way(synapses.longest_delay));
-        let through = clock.saturating_sub(way(synapses.table.least_delay));
+        let after = synapses.found_through(last, synapses.longest_delay);
+        let through = synapses.found_through(clock, synapses.table.least_delay);
         let (table, places) = (&synapses.table, targets.archives.places_with_spikes(after, through));
         // Picking the synapses of those targets out of their rows would take as long as visiting all (journal/passes.md).
         if table.records.by_target().is_none() && !places.is_empty() {

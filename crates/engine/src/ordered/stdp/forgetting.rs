@@ -131,20 +131,19 @@ impl StdpInput {
                 projection.rule.traces().expect("an input has one kind of rule"),
             );
             traces.of(projection.index).visit_rows(table, |last, synapses| {
-                let faded = last.step.saturating_add(rule.pairing_steps(&rule.with_initial_traces(*last)));
+                let pairing_steps = rule.pairing_steps(&rule.with_initial_traces(*last));
+                let (arrival, faded) = (rule.arrival(last.step), last.step.saturating_add(pairing_steps));
                 for synapse in synapses.take_while(|_| last.step < lately.min(faded)) {
                     let (place, delay) = (table.place(synapse), table.delay_steps(synapse));
                     if run_ends[place].is_empty() {
                         continue;
                     }
-                    let first_after =
-                        |step: Step| archives.last_through(place, step.saturating_sub(delay)) + 1;
+                    let [seen, last_paired] = [arrival, arrival.saturating_add(pairing_steps)]
+                        .map(|clock| projection.synapses.found_through(clock, delay));
+                    let first_after = |step: Step| archives.last_through(place, step) + 1;
                     if faded >= lately {
-                        all_awaited_after[place] =
-                            last.step.saturating_sub(delay).min(all_awaited_after[place]);
-                    } else if let Some(end) = run_ends[place].get_mut(first_after(last.step)) {
-                        // An axonal delay makes the trace begin later, and the target's spikes come sooner.
-                        let last_paired = faded.saturating_add_signed(projection.synapses.post_advance);
+                        all_awaited_after[place] = seen.min(all_awaited_after[place]);
+                    } else if let Some(end) = run_ends[place].get_mut(first_after(seen)) {
                         *end = (first_after(last_paired) as u32).max(*end);
                     }
                 }

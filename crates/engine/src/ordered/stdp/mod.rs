@@ -27,6 +27,7 @@ mod event_values;
 mod forgetting;
 mod helping;
 mod intervals;
+mod old_groups;
 mod pairing;
 mod pass_groups;
 mod passes;
@@ -53,8 +54,8 @@ use std::sync::Arc;
 
 use ranvier_equations::StepDecay;
 use ranvier_model::{
-    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Receptor, Sample, Seeds, Spike, StateColumn,
-    Step, Synapse, WeightAssignment,
+    ChosenPair, ModelError, Network, NeuronId, NeuronStates, Sample, Seeds, Spike, StateColumn, Step,
+    Synapse, WeightAssignment,
 };
 use ranvier_wiring::Listing;
 
@@ -71,15 +72,16 @@ use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 pub use self::forgetting::{awaited_ms, lifetime_ms, pairing_steps};
 use self::helping::LendableTargets;
 pub use self::helping::OpenTasks;
+pub use self::old_groups::with_present_groups;
 use self::pass_groups::PassGroup;
 pub use self::presynaptic::{SourceTraces, Synapses};
 pub use self::projection::StdpScratch;
 use self::projection::{MOST_STEPS_AHEAD, PlasticProjection, Rule};
 pub use self::saving::{SPIKE_BYTES, SavedSynapses};
+use self::saving::{column_prefix, queue_prefix};
 pub use self::target_variables::{ReadVariable, TargetVariables};
 use super::pending::PendingEvents;
 use super::{OrderedInput, OrderedScratch, RecentSpikes, StepPass};
-use crate::columns::ColumnNames;
 use crate::coupling::ValueHistories;
 use crate::fault::first_fault;
 use crate::neurons::SummedInput;
@@ -140,7 +142,7 @@ impl StdpInput {
             .map(|it| PlasticProjection::new(it).map(Box::new))
             .collect::<Result<Vec<_>, _>>()?;
         let trace_rule = network.projections[first].trace_rule();
-        let prefix = trace_rule.map_or_else(|| ColumnNames(first).of("targets."), |_| "stdp.".to_owned());
+        let prefix = column_prefix(network, first);
         let mut pending = Vec::<PendingEvents>::new();
         let queue_of =
             |projection: &PlasticProjection| (projection.receptor, projection.synapses.are_undelayed());
@@ -157,9 +159,7 @@ impl StdpInput {
                     .unwrap_or(0);
                 let (synapses, quantum) =
                     (own().map(|it| it.synapses.len()).sum(), listings[0].scale.quantum());
-                let prefix = if is_early { format!("{prefix}early.") } else { prefix.clone() };
-                let name =
-                    if let Receptor::Index(nth) = receptor { format!("{prefix}{nth}.") } else { prefix };
+                let name = prefix.clone() + &queue_prefix(network, &network.projections[projection.index]);
                 let mut queue = PendingEvents::new(
                     &name,
                     receptor,
@@ -184,7 +184,7 @@ impl StdpInput {
         };
         for (projection, listing) in projections.iter_mut().zip(listings) {
             if let Rule::Equations(rule) = &mut projection.rule {
-                rule.of_targets = targets.variables.share(listing);
+                rule.of_targets = targets.variables.share(listing, rule.needs_notes());
                 projection.visit(Event::Start, 0, None, &targets.before(1), &mut Box::default());
             }
         }

@@ -21,7 +21,7 @@ use super::archive::sweep_steps;
 use super::decay::{TraceDecay, TracedSpike, traced_spikes};
 use super::shared::{SourceSpike, SourceVariables};
 use crate::StateError;
-use crate::columns::{ColumnNames, read_values};
+use crate::columns::{ColumnNames, projection_of, read_values, spare_column};
 use crate::delivery::SpikeHistory;
 
 const COLUMNS: [&str; 4] = ["sources", "source_steps", "source_traces", "source_slow_traces"];
@@ -187,6 +187,12 @@ impl SourceTraces {
 
     /// Takes over the last spikes in a supplement.
     pub fn load(&self, states: &NeuronStates) -> Result<(), StateError> {
+        // An engine may have no synapses for a table of the network.
+        let has_table =
+            |it: &&StateColumn| projection_of(it).is_some_and(|it| self.table_of.get(&it) == Some(&it));
+        if let Some(column) = states.columns.iter().find(|it| !has_table(it)) {
+            return Err(spare_column(states, column));
+        }
         let is_there = |table: &&TraceTable| states.column(&table.names.of(COLUMNS[0])).is_some();
         self.tables.values().filter(is_there).try_for_each(|table| table.load(states))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ranvier_model::{ModelError, Receptor, Spike, StdpRule, Step};
+use ranvier_model::{ModelError, Projection, Receptor, Spike, StdpRule, Step};
 use ranvier_wiring::Listing;
 
 use super::assigning::WeightAssignments;
@@ -64,6 +64,14 @@ pub struct PlasticProjection {
     pub passes: Option<Box<ProjectionPasses>>,
 }
 
+/// Where all that a plastic `projection` passes on goes.
+pub fn receptor_of(projection: &Projection) -> Receptor {
+    match projection.stdp().expect("the projection is plastic").passed_bounds() {
+        (least, greatest) if least < 0.0 && greatest > 0.0 => projection.receptor,
+        (least, _) => Receptor::Index(projection.receptor.index(least < 0.0)),
+    }
+}
+
 impl Rule {
     pub fn traces(&self) -> Option<&TraceRule> {
         if let Self::Traces(rule) = self { Some(rule) } else { None }
@@ -107,10 +115,7 @@ impl PlasticProjection {
             source: projection.source,
             takes_spikes: !projection.ignores_spikes(),
             carried_slots: projection.carried_slots.clone(),
-            receptor: match stdp.passed_bounds() {
-                (least, greatest) if least < 0.0 && greatest > 0.0 => projection.receptor,
-                (least, _) => Receptor::Index(projection.receptor.index(least < 0.0)),
-            },
+            receptor: receptor_of(projection),
             assignments: WeightAssignments::new(network, projection, stdp),
             probes: probes.collect(),
             spike_probe: records()
@@ -151,9 +156,10 @@ impl PlasticProjection {
             return coming;
         }
         // A presynaptic spike needs the targets' spikes until a delay before it.
-        let ahead = (self.synapses.lookahead + self.synapses.table.least_delay - 1)
-            .strict_sub_signed(self.synapses.post_advance)
-            .min(MOST_STEPS_AHEAD);
+        let ahead = (self.synapses.lookahead
+            + self.synapses.way_from_target(self.synapses.table.least_delay))
+        .strict_sub(self.synapses.axonal_steps + 1)
+        .min(MOST_STEPS_AHEAD);
         // Whoever reads or sets the weights after a step must find just that step's spikes done.
         let looked_at =
             self.probes.iter().map(|probe| probe.next(coming)).fold(self.assignments.next(coming), Step::min);

@@ -5,16 +5,20 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Step, Synapse, SynapseVariable};
+use ranvier_model::{
+    ElementType, Network, NeuronId, NeuronStates, Projection, Receptor, StateColumn, Step, Synapse,
+    SynapseVariable,
+};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
-use super::projection::{PlasticProjection, Rule};
+use super::projection::{PlasticProjection, Rule, receptor_of};
 use super::synapses::WEIGHT;
 use super::target_variables::TargetVariables;
 use super::{SourceTraces, StdpInput};
 use crate::columns::{ColumnNames, list_column, missing, projection_of, read_lists, read_values};
+use crate::ordered::groups::has_target_statements;
 use crate::thread_pool::Threads;
 use crate::{BuildError, StateError};
 
@@ -25,15 +29,33 @@ const WEIGHTS: &str = "weights";
 /// A block has one such clock, which means nothing if the block has no synapses. So the state of a neuron without any never depends
 /// on it: the neuron saves 0 and all its notes, and no load reads its clock.
 const CAUGHT_UP: &str = "caught_up";
-const TARGET_NOTES: &str = "target_notes";
+pub const TARGET_NOTES: &str = "target_notes";
 /// The columns for the fields of the targets' spikes.
-const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
+pub const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
 /// Copying so many values takes longer than waking a thread.
 const VALUES_FOR_A_THREAD: usize = 1 << 16;
 /// Each thread searches all rows for its part. So many are quicker than a disk.
 const MOST_COPYING_THREADS: usize = 4;
 /// What a checkpoint takes for a spike with its traces.
 pub const SPIKE_BYTES: usize = 20;
+
+/// What the names of an input's own columns begin with, if this is the index of its `first` projection.
+pub fn column_prefix(network: &Network, first: usize) -> String {
+    match &network.projections[first] {
+        projection if projection.trace_rule().is_some() => "stdp.".to_owned(),
+        projection if has_target_statements(projection) => ColumnNames(first).of("post."),
+        _ => ColumnNames(first).of("targets."),
+    }
+}
+
+/// What follows that in the names of the queue that a `projection` feeds.
+pub fn queue_prefix(network: &Network, projection: &Projection) -> String {
+    let early = if *network.spike_delay_steps(projection).end() == 0 { "early." } else { "" };
+    match receptor_of(projection) {
+        Receptor::Index(nth) => format!("{early}{nth}."),
+        _ => early.to_owned(),
+    }
+}
 
 impl StdpInput {
     /// The offsets of a target's lists of spikes and of events in a checkpoint.
@@ -89,10 +111,7 @@ impl StdpInput {
                         Vec::from_iter(places.clone().flat_map(|place| clock_of(place).to_le_bytes()));
                     columns.push(StateColumn::of_values(&names.of(CAUGHT_UP), ElementType::U32, clocks));
                     // The statements for an event that has yet to arrive may have other parameters by then.
-                    let arrived = rule
-                        .caught_up
-                        .saturating_add_signed(synapses.post_advance)
-                        .saturating_sub(synapses.axonal_steps + synapses.table.least_delay);
+                    let arrived = synapses.found_through(rule.caught_up, synapses.table.least_delay);
                     let saves_all = form.ignores_delays || rule.is_lazy;
                     let through = |place| {
                         if saves_all || !synapses.table.has_any_onto(place) { Step::MAX } else { arrived }
@@ -183,7 +202,10 @@ impl PlasticProjection {
                 clocks.extend(read_values(states, &names.of(CAUGHT_UP), u32::from_le_bytes)?);
                 let own = places.clone().zip(&clocks).filter(|it| self.synapses.table.has_any_onto(it.0));
                 rule.caught_up = own.map(|it| *it.1).fold(rule.caught_up, Step::max);
-                targets.shared[rule.of_targets].load(&names.of(TARGET_NOTES), places.start, states)?;
+                // Numerics 9 has saved a neighbour's notes for synapses that need none.
+                if let Some(nth) = rule.used_of_targets() {
+                    targets.shared[nth].load(&names.of(TARGET_NOTES), places.start, states)?;
+                }
             }
         }
         let mut columns = self.saved_names();

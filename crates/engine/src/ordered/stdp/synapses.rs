@@ -4,6 +4,7 @@ use fearless_simd::Level;
 use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
+use super::archive::SHIFT;
 use crate::FaultKind;
 use crate::fault::first_fault;
 
@@ -22,9 +23,6 @@ pub struct PlasticSynapses {
     pub axonal_steps: Step,
     /// Whether no part of the delay is dendritic. A spike of the source then comes before one of the target in the same step.
     pub sees_target_at_once: bool,
-    /// A spike of the source finds its target's spikes through its own step, less the synapse's delay, plus so many steps.
-    /// That is -1 for a delay of 0.
-    pub post_advance: i32,
     /// Whether their targets take what they pass on.
     pub passes_on: bool,
     pub counts_a_weight: f64,
@@ -58,7 +56,6 @@ impl PlasticSynapses {
         };
         let table = SynapseTable::new(listing, values, bounds)?;
         let delays = network.spike_delay_steps(projection);
-        let sees_target_at_once = stdp.axonal_steps == *delays.start();
         Ok(Self {
             level: listing.level,
             number: projection.number,
@@ -70,8 +67,7 @@ impl PlasticSynapses {
                 network.populations[projection.target].input_lag_steps()
             },
             axonal_steps: stdp.axonal_steps,
-            sees_target_at_once,
-            post_advance: 2 * stdp.axonal_steps.cast_signed() - i32::from(sees_target_at_once),
+            sees_target_at_once: stdp.axonal_steps == *delays.start(),
             passes_on: projection.passes_on(),
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),
@@ -97,6 +93,25 @@ impl PlasticSynapses {
     /// The step through which they have had their events when their targets have taken the step `now`.
     pub fn clock_after(&self, now: Step) -> Step {
         (now + self.axonal_steps).saturating_sub(self.lookahead)
+    }
+
+    /// A synapse with this `delay` finds an event of its target when its clock is so many steps past that event. All code that
+    /// pairs, saves or forgets such events goes by this.
+    #[inline(always)]
+    pub fn way_from_target(&self, delay: Step) -> Step {
+        (delay + Step::from(self.sees_target_at_once)).wrapping_sub(self.axonal_steps)
+    }
+
+    /// The last step of its target whose events such a synapse has found by this `clock`.
+    #[inline(always)]
+    pub fn found_through(&self, clock: Step, delay: Step) -> Step {
+        clock.saturating_sub(self.way_from_target(delay))
+    }
+
+    /// The same for kernels, which subtract each synapse's delay themselves: what turns a clock into a [shifted](SHIFT) step.
+    #[inline(always)]
+    pub fn shift_of_search(&self) -> Step {
+        SHIFT.wrapping_sub(self.way_from_target(0))
     }
 
     /// Keeps a `fault` if it is the first.

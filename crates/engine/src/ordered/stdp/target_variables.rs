@@ -17,6 +17,12 @@ use super::shared::SharedByTargets;
 use crate::StateError;
 use crate::columns::{list_column, missing, read_lists};
 
+/// The columns with the last steps of a variable, whose index follows. Before format 7 no list was packed.
+pub const RECENT: &str = "recent_packed";
+pub const UNPACKED_RECENT: &str = "recent";
+/// The column with the variables as each archived event found them.
+pub const CARRIED: &str = "carried";
+
 /// Fills a column with one of the recordables of a block's neurons, from a place on that is a multiple of [`LANES`].
 pub type ReadVariable<'a> = dyn Fn(usize, usize, &mut [f64]) + 'a;
 
@@ -50,17 +56,14 @@ impl TargetVariables {
         let (network, first) = (listings[0].network, &listings[0].network.projections[listings[0].index]);
         let Some(compiled) = first.synapse_equations().map(|it| &it.compiled) else { return Self::default() };
         let recordables = network.populations[first.target].dynamics.recordables();
+        let projections = Vec::from_iter(listings.iter().map(|it| &network.projections[it.index]));
         let variables =
             Vec::from_iter(compiled.target_variables.iter().enumerate().map(|(nth, variable)| {
-                let projections = || listings.iter().map(|it| &network.projections[it.index]);
-                let is_kept = projections().any(|it| Self::keeps_steps(network, it, nth));
-                let reach = projections().map(|it| Self::reach(network, it)).max().filter(|_| is_kept);
-                let steps = reach.map_or(1, |reach| reach + variable.delay_steps);
                 TargetVariable {
                     name: format!("{}{OF_TARGET}", variable.name),
                     recordable: recordables.iter().position(|it| it.0 == variable.name),
                     delay_steps: variable.delay_steps,
-                    recent: RecentValues::new(neurons, steps),
+                    recent: RecentValues::new(neurons, Self::kept_steps(network, &projections, nth)),
                 }
             }));
         Self {
@@ -80,6 +83,14 @@ impl TargetVariables {
         }
     }
 
+    /// How many steps of its `nth` variable a target keeps for the `projections` of one input.
+    pub fn kept_steps(network: &Network, projections: &[&Projection], nth: usize) -> Step {
+        let compiled = &projections[0].synapse_equations().expect("it reads variables").compiled;
+        let is_kept = projections.iter().any(|it| Self::keeps_steps(network, it, nth));
+        let reach = projections.iter().map(|it| Self::reach(network, it)).max().filter(|_| is_kept);
+        reach.map_or(1, |reach| reach + compiled.target_variables[nth].delay_steps)
+    }
+
     /// For how many of its last steps a `projection` may ask a target, apart from the delay of the variable itself.
     pub fn reach(network: &Network, projection: &Projection) -> Step {
         network.steps_to_sums(projection) + network.delay_steps(projection).end().max(&1)
@@ -96,15 +107,20 @@ impl TargetVariables {
     }
 
     /// Gives the projection of a `listing` the variables that its targets hold, and says which of the `shared` those are.
-    pub fn share(&mut self, listing: &Listing) -> usize {
+    /// Unless it `needs_notes`, those stay as they are at time 0, so it never shares them with a projection that does.
+    pub fn share(&mut self, listing: &Listing, needs_notes: bool) -> usize {
         let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
         let Some(compiled) = projection.synapse_equations().map(|it| &it.compiled) else { return 0 };
         let Some(form) = &compiled.shared else { return 0 };
-        let is_same = |it: &SharedByTargets| form.ignores_delays && it.common.as_ref() == Some(&form.target);
+        let is_same = |it: &SharedByTargets| {
+            form.ignores_delays && it.is_used == needs_notes && it.common.as_ref() == Some(&form.target)
+        };
         self.shared.iter().position(is_same).unwrap_or_else(|| {
             let delay_steps =
                 network.delay_steps(projection).start() - projection.stdp().map_or(0, |it| it.axonal_steps);
-            self.shared.push(SharedByTargets::new(listing.level, compiled, form, delay_steps, self.neurons));
+            let mut shared = SharedByTargets::new(listing.level, compiled, form, delay_steps, self.neurons);
+            shared.is_used = needs_notes;
+            self.shared.push(shared);
             self.shared.len() - 1
         })
     }
@@ -256,11 +272,11 @@ impl TargetVariables {
         let recent = self.rings().map(|(nth, it)| {
             let (mut lengths, mut bytes) = (Vec::new(), Vec::new());
             it.visit_lists(places.clone(), |list| lengths.push(series::pack(list, &mut bytes) as u32));
-            StateColumn::of_lists(&format!("{prefix}recent_packed.{nth}"), ElementType::U64, lengths, bytes)
+            StateColumn::of_lists(&format!("{prefix}{RECENT}.{nth}"), ElementType::U64, lengths, bytes)
         });
         let carried = (!self.variables.is_empty()).then(|| {
             let lists = places.clone().map(|place| self.carried.of(place));
-            list_column(&format!("{prefix}carried"), ElementType::F64, lists, |it| it.to_le_bytes())
+            list_column(&format!("{prefix}{CARRIED}"), ElementType::F64, lists, |it| it.to_le_bytes())
         });
         recent.chain(carried).collect()
     }
@@ -269,10 +285,9 @@ impl TargetVariables {
     pub fn load(&mut self, prefix: &str, first: usize, states: &NeuronStates) -> Result<(), StateError> {
         let rings = self.variables.iter_mut().map(|it| &mut it.recent).enumerate();
         for (nth, recent) in rings.filter(|it| it.1.steps() > 1) {
-            // Before format 7 no list was packed.
-            let old_name = format!("{prefix}recent.{nth}");
+            let old_name = format!("{prefix}{UNPACKED_RECENT}.{nth}");
             let is_old = states.column(&old_name).is_some();
-            let name = if is_old { old_name } else { format!("{prefix}recent_packed.{nth}") };
+            let name = if is_old { old_name } else { format!("{prefix}{RECENT}.{nth}") };
             let (steps, mut set) = (recent.steps() as usize, recent.loader());
             for (place, words) in (first..).zip(read_lists(states, &name, std::convert::identity)?) {
                 let list = series::unpack(&words, steps).filter(|_| !is_old || words.len() == steps);
@@ -280,7 +295,7 @@ impl TargetVariables {
             }
         }
         if !self.variables.is_empty() {
-            let lists = read_lists(states, &format!("{prefix}carried"), f64::from_le_bytes)?;
+            let lists = read_lists(states, &format!("{prefix}{CARRIED}"), f64::from_le_bytes)?;
             (first..).zip(lists).for_each(|(place, list)| self.carried.replace(place, list));
         }
         Ok(())

@@ -133,7 +133,7 @@ impl TraceRule {
 
     /// When a source's spike in a `step` reaches the synapse. The step 0 stands for none.
     #[inline(always)]
-    fn arrival(&self, step: Step) -> Step {
+    pub fn arrival(&self, step: Step) -> Step {
         if step == 0 { 0 } else { step + self.axonal_steps }
     }
 
@@ -208,8 +208,7 @@ impl PlasticSynapses {
         own: &mut TraceBatch,
         spikes: &[PresynapticSpike],
     ) {
-        let (shift, undecayed) =
-            (SHIFT.wrapping_add_signed(self.post_advance) - self.axonal_steps, rule.undecayed);
+        let (shift, undecayed) = (self.shift_of_search(), rule.undecayed);
         let of_spike = |spike: usize| {
             let (step, previous) = (spikes[spike].step, rule.with_initial_traces(spikes[spike].previous));
             // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.

@@ -228,8 +228,7 @@ impl PlasticSynapses {
                 false => {
                     let events = &targets.archives.all[place_and_slot(keys[lane]).0];
                     let event = events[events.len() - 1 - depth.unwrap_or(depths[lane])].step;
-                    (event + words.delay(slot) + Step::from(self.sees_target_at_once) - self.axonal_steps)
-                        .into()
+                    (event + self.way_from_target(words.delay(slot))).into()
                 }
             };
             let (number, value) = rule.culprit(&on_post.plain, results, at, |number| columns[number][slot]);

@@ -22,11 +22,17 @@ impl EquationRule {
         self.compiled.shared.as_ref()
     }
 
-    /// Which of its input's notes of the targets' events it needs to be kept up to date. Without any variables in those, only a
-    /// lazy synapse without a clock needs them, to tell when its last event was.
+    /// Whether its shared form has a note for each event of a target. Without any variables in those, only a lazy synapse without
+    /// a clock needs them, to tell when its last event was.
+    pub fn needs_notes(&self) -> bool {
+        let needs_them =
+            |form: &SharedForm| !form.target.variables.is_empty() || self.is_lazy && !form.has_clock;
+        self.compiled.events.on_post.is_some() && self.shared_form().is_some_and(needs_them)
+    }
+
+    /// Which of its input's notes of the targets' events it needs to be kept up to date.
     pub fn used_of_targets(&self) -> Option<usize> {
-        let needs_notes = !self.numbers.target.is_empty() || self.is_lazy && !self.has_clock();
-        (self.is_shared && needs_notes && self.compiled.events.on_post.is_some()).then_some(self.of_targets)
+        (self.is_shared && self.needs_notes()).then_some(self.of_targets)
     }
 
     /// The programs for its sources' and its targets' variables, which are compiled on the first call.

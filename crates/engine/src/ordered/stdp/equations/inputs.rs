@@ -126,7 +126,7 @@ impl PlasticSynapses {
         if !program.plain.of_target.is_empty() {
             dispatch!(self.level, _ => {
                 for slot in 0..len {
-                    steps[slot] = fired[slot].saturating_add_signed(self.post_advance).saturating_sub(self.axonal_steps + words.delay(slot));
+                    steps[slot] = self.found_through(fired[slot], words.delay(slot));
                 }
             });
         }
@@ -193,11 +193,6 @@ impl PlasticSynapses {
             }
             since[slot] = (now - step + late).min(fired[slot]).into();
         }
-    }
-
-    /// What turns a synapse's clock into the shifted step through which it has seen its target, but for its delay.
-    fn shift_of_search(&self) -> Step {
-        SHIFT.wrapping_add_signed(self.post_advance) - self.axonal_steps
     }
 
     /// An event that the synapse sees at once comes after its source's spike of the same step. It is found in the next step, and

@@ -133,8 +133,7 @@ impl PlasticSynapses {
         event: InvalidEvent,
         now: Step,
     ) {
-        let late = Step::from(self.sees_target_at_once);
-        let step_for = |delay: Step| self.step_showing(event.step + delay + late - self.axonal_steps);
+        let step_for = |delay: Step| self.step_showing(event.step + self.way_from_target(delay));
         let (earliest, places) = (step_for(self.table.least_delay), event.place..event.place + 1);
         if earliest > now
             || !self.could_be_first(earliest, event.place)
