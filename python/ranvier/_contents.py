@@ -129,6 +129,27 @@ class Contents:
         projections.append(projection)
         return len(projections) - 1
 
+    def _counts(self) -> tuple[int, int]:
+        """Return the numbers of populations and projections."""
+        return len(self._populations), len(self._tree.get("projections", []))
+
+    def _refuse_additions(self, counts: tuple[int, int]) -> None:
+        """Take back and refuse the populations and projections beyond these numbers, which its run has."""
+        tree, (populations, projections) = self._tree, counts
+        added = [f'the population "{it["name"]}"' for it in tree["populations"][populations:]]
+        added += [
+            f"the projection {_name_of_projection(it)}" for it in tree.get("projections", [])[projections:]
+        ]
+        if added:
+            kept = {"populations": tree["populations"][:populations]}
+            self._adopt(tree | kept | {"projections": tree.get("projections", [])[:projections]})
+            self._waiting = [it for it in self._waiting if it.population in self._entries]
+            raise ModelError(
+                f"this model cannot continue the run, since it has gained {' and '.join(added)}. That has "
+                "been taken out again, so the simulation can go on; to keep an addition, make it again and "
+                "call `reset`, which begins a new run"
+            )
+
     def _enrol(self, entry: Tree, kept: Population | None = None) -> Population:
         name, first = entry["name"], self._size()
         self._entries[name], self._numbers[name] = entry, range(first, first + int(entry["size"]))

@@ -79,11 +79,22 @@ class Lists:
         """Copy our lists to `folder`, and return the model as a file in the folder `home` should hold it."""
 
         def name(summary: Tree) -> object:
-            path = self._keep(summary, folder) if _identity(summary) in self._sources else _own_file(summary)
+            path = self._kept_or_own(summary, folder)
             file = str(path.relative_to(home) if path.is_relative_to(home) else path)
             return {"file": file, "renumbered": True} if summary.get("renumbered") else file
 
         return _with_lists(tree, name)
+
+    def for_later(self, tree: Tree, folder: Path) -> Tree:
+        """The same, but with the digest of each list, so that a file which changes meanwhile is refused."""
+
+        def pinned(summary: Tree) -> Tree:
+            return {**summary, "file": str(self._kept_or_own(summary, folder))}
+
+        return _with_lists(tree, pinned)
+
+    def _kept_or_own(self, summary: Tree, folder: Path) -> Path:
+        return self._keep(summary, folder) if _identity(summary) in self._sources else _own_file(summary)
 
     def _keep(self, summary: Tree, folder: Path) -> Path:
         # Named by its rows and never rewritten, since a live run may be reading it.

@@ -98,6 +98,10 @@ class OpenedRun:
         """Return the time at which that step ends."""
         return self._clock.ms(self._last_step())
 
+    def _end_of_store(self) -> float:
+        """Return the time through which the run is committed, also beyond the end of these results."""
+        return self._clock.ms(self._log.refresh())
+
     def _is_passed(self) -> bool:
         """Return whether these results have an end, and the store has gone further."""
         return self._log.refresh() > self._step_limit

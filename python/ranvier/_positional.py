@@ -52,7 +52,7 @@ def with_values(rule: Any, values: Mapping[str, object], shape: tuple[int, int])
             target, source = (
                 _positions(it, getattr(listed, it), size) for it, size in zip(_ENDS, shape, strict=True)
             )
-            array = _entries(_matrix(name, array, shape), target, source)
+            array = _values(name, _matrix(name, array, shape), target, source)
         if array.shape not in ((), (count,)):
             raise ModelError(
                 f"{name} has the shape {array.shape}, but there are {count} synapses; give one value for "
@@ -86,6 +86,9 @@ def without_arrays(rule: Any, weight: Any, delay: Any, shape: tuple[int, int]) -
         return Connection(rule, weight, delay)
     elif isinstance(rule, AllToAll):
         target, source = np.indices(shape).reshape(2, -1)
+        # This rule asks for just the synapses that a sparse matrix of weights leaves out.
+        if _is_sparse(weight):
+            arrays["weight"] = _matrix("weight", weight, shape).toarray()
     elif isinstance(rule, OneToOne | FromArrays):
         listed = _as_list(rule, shape)
         for name in arrays:
@@ -97,7 +100,7 @@ def without_arrays(rule: Any, weight: Any, delay: Any, shape: tuple[int, int]) -
             f"the {min(arrays)} is an array, but this rule chooses its own synapses; give a number or a "
             "distribution, or leave out the rule and give a matrix of weights"
         )
-    columns = {name: _entries(_matrix(name, it, shape), target, source) for name, it in arrays.items()}
+    columns = {name: _values(name, _matrix(name, it, shape), target, source) for name, it in arrays.items()}
     return _with_columns(FromArrays(source, target), columns, weight, delay)
 
 
@@ -162,6 +165,23 @@ def _nonzero(matrix: Any) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
 
 def _entries(matrix: Any, target: NDArray[np.intp], source: NDArray[np.intp]) -> NDArray[np.float64]:
     return np.asarray(matrix[target, source] if len(target) else [], np.float64).ravel()
+
+
+def _values(
+    name: str, matrix: Any, target: NDArray[np.intp], source: NDArray[np.intp]
+) -> NDArray[np.float64]:
+    """Return the value of each synapse. A sparse matrix has to have an entry for each, which may be 0."""
+    values = _entries(matrix, target, source)
+    if _is_sparse(matrix) and not values.all():
+        pattern = matrix.astype(bool)
+        pattern.data[:] = True
+        if (missing := np.flatnonzero(_entries(pattern, target, source) == 0)).size:
+            raise ModelError(
+                f"the sparse matrix for {name} has no entry at [{target[missing[0]]}, {source[missing[0]]}], "
+                "where there is a synapse; give it one for each synapse by [target, source], or give "
+                "`.toarray()` if the missing ones are to be 0"
+            )
+    return values
 
 
 def _with_columns(listed: FromArrays, columns: dict[str, Any], weight: object, delay: object) -> Connection:

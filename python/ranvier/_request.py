@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import json
 import math
 import numbers
@@ -45,6 +46,18 @@ def settle(parent: RunOrPlace | None) -> None:
     """Have a simulation that is at work in a `parent`'s store save all that a fork needs."""
     if parent and not (isinstance(parent, Run) and parent._end is not None):
         _holders.release(place_of(parent), leaves=name_of(parent)["at_ms"] is None)
+
+
+def as_now(run: RunOrPlace, time: float | None = None) -> RunOrPlace:
+    """Name the very run that a store has now, at this time or else at that of its name."""
+    name = name_of(run)
+    time = name["at_ms"] if time is None else time
+    try:
+        opened = copy.copy(run) if isinstance(run, Run) else patiently(lambda: Run(name["location"]))
+    except StoreError:
+        # A fork that exists needs no parent, and any other launch says what is wrong with that.
+        return run
+    return opened._ending_at(time)
 
 
 def start_of(parent: RunOrPlace | None, store: str | None = None, *, overwrite: bool = False) -> float:

@@ -13,7 +13,7 @@ import weakref
 from collections.abc import Callable
 from pathlib import Path
 from subprocess import Popen, TimeoutExpired
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,8 +43,8 @@ class Destination:
     """The store and the options of one run. Places are pinned, since the script may change its directory."""
 
     def __init__(self, out: Place | None, options: Options) -> None:
-        self.options = options
-        self.what, self.how, self.launcher = launch._sorted_out(options, out)
+        self.options = cast(Options, launch.fixed(options))
+        self.what, self.how, self.launcher = launch._sorted_out(self.options, out)
         self.temporary = TemporaryStore() if out is None else TemporaryStore.holding(_command.location(out))
         self.store = _command.location(self.temporary.path if self.temporary and out is None else out or "")
         self.place, parent = _holders.place_of(self.store), self.what["start_from"]

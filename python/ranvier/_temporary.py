@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import multiprocessing
 import os
 import shutil
 import tempfile
@@ -27,7 +28,10 @@ class TemporaryStore:
             self.path = tempfile.mkdtemp(prefix=_PREFIX)
         except OSError as error:
             raise StoreError(f"cannot make a temporary store: {error}; name a place as `out`") from None
-        self._removal = weakref.finalize(self, _remove, self.path, os.getpid())
+        self._guard = contextlib.ExitStack()
+        if is_worker():
+            self._guard.enter_context(removed_if_killed(self.path))
+        self._removal = weakref.finalize(self, _remove, self.path, os.getpid(), self._guard)
         self._all[Path(self.path).resolve()] = self
 
     @classmethod
@@ -45,17 +49,24 @@ class TemporaryStore:
 
     def __reduce__(self) -> tuple[type[str], tuple[str]]:
         """Keep the directory: a pickled run may outlive this process, as when a worker returns it."""
-        self._removal.detach()
+        if (removal := self._removal.detach()) and removal[2][1] == os.getpid():
+            self._guard.close()
         return str, (self.path,)
 
     def __deepcopy__(self, _: object) -> TemporaryStore:
         return self
 
 
-def _remove(path: str, owner_pid: int) -> None:
+def _remove(path: str, owner_pid: int, guard: contextlib.ExitStack) -> None:
     # A forked process has a copy of the object, but the directory is still its parent's.
     if os.getpid() == owner_pid:
         shutil.rmtree(path, ignore_errors=True)
+        guard.close()
+
+
+def is_worker() -> bool:
+    """Tell whether `multiprocessing` has started this process. It then ends without running finalizers."""
+    return multiprocessing.parent_process() is not None
 
 
 @contextlib.contextmanager

@@ -116,6 +116,6 @@ def _check_whole(runs: list[Run]) -> None:
     for run in runs:
         if run._is_passed():
             raise UsageError(
-                f"this run ended at {run._end:g} ms, but its store has come to {run.committed:g} ms; give "
-                "`run.store` to compare all of that, or compare `models()` and `spikes()` yourself"
+                f"this run ended at {run._end:g} ms, but its store has come to {run._end_of_store():g} ms; "
+                "give `run.store` to compare all of that, or compare `models()` and `spikes()` yourself"
             )

@@ -10,10 +10,12 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
+import numpy as np
+
 from ranvier import _command, _holders, _native, _request
-from ranvier._temporary import TemporaryStore, removed_if_killed
+from ranvier._temporary import TemporaryStore, is_worker, removed_if_killed
 from ranvier._time_grid import on_grid
-from ranvier._tree import parse
+from ranvier._tree import Tree, given, parse
 from ranvier._units import plain
 from ranvier.errors import RunError, StoreError, UsageError
 from ranvier.job import Job
@@ -184,7 +186,8 @@ def _launch(
     store = _command.location(out)
     temporary = TemporaryStore.holding(store)
     places = [_request.place_of(it) for it in (model, parent) if it and not isinstance(it, Model)]
-    duration = on_grid(duration, _checked_dt(model, [store, *places]))
+    dt, text = _checked(model, [store, *places])
+    duration = on_grid(duration, dt)
     _request.settle(parent)
     (_holders.give_up if what["overwrite"] else _holders.release)(store)
     unsaved = parent._unsaved if isinstance(parent, Run) and what["change_at"] is None else None
@@ -204,6 +207,17 @@ def _launch(
             model = _with_variables(model, store, what, unsaved)
     with contextlib.ExitStack() as inputs:
         named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model
+        if background:
+            # By the time that the command reads its model and its parent, the script may have changed them.
+            if text and not isinstance(model, Model) and Path(places[0]).is_file():
+                named = _inputs_folder(inputs, store if launcher else None) / "model.json"
+                with _writing():
+                    named.write_text(text, encoding="utf-8")
+            else:
+                named = named if isinstance(model, Model) else _request.as_now(named)
+            if parent:
+                start = _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
+                what["start_from"] = _request.as_now(parent, start)
         # Temporary stores must last until the command has read them.
         read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
@@ -244,18 +258,28 @@ def _sorted_out(options: Options, out: Place | None) -> tuple[dict[str, Any], di
             'machines with launcher=["srun", "--ntasks-per-node=1"]'
         )
     _check_names(options, Options.__annotations__)
-    how: dict[str, Any] = dict(options)
+    how = fixed(options)
     what = {name: how.pop(name, None) for name in _OF_THE_REQUEST}
     launcher = how.pop("launcher", None) or []
     if isinstance(launcher, str):
         raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
     if launcher and not shutil.which(launcher[0]):
         raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
-    if out is None and (launcher or options.get("machines", 1) > 1 or options.get("spare")):
+    if out is None and (launcher or how.get("machines", 1) > 1 or how.get("spare")):
         raise UsageError("several machines meet through their store; give one that they all see as `out`")
-    if trace := how.get("trace"):
-        how["trace"] = _command.location(trace)
-    return what, how, list(launcher)
+    return what, how, launcher
+
+
+def fixed(options: Mapping[str, Any]) -> Tree:
+    """Return options that stay as they are if the caller changes its lists or its working directory."""
+    own = given(**options)
+    for name in own.keys() & {"trace", "start_from"}:
+        if own[name] and not isinstance(own[name], Run):
+            own[name] = _command.location(own[name])
+    for name in own.keys() & {"keep_state_at", "launcher"}:
+        if np.iterable(own[name]) and not isinstance(own[name], str):
+            own[name] = list(own[name])
+    return own
 
 
 def plan(
@@ -293,7 +317,7 @@ def plan(
             is for processors like this one, which is timed for it, so it varies a little between calls.
     """
     _check_names(layout, Layout.__annotations__)
-    duration = on_grid(duration, _checked_dt(model))
+    duration = on_grid(duration, _checked(model)[0])
     with contextlib.ExitStack() as inputs:
         flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
         flags += _command.flags({"keep_state_every": keep_state_every, "keep_state_at": keep_state_at})
@@ -311,10 +335,10 @@ def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> 
         raise UsageError(_native.suggest("option", name, list(valid)))
 
 
-def _checked_dt(model: Model | Run | Place, stores: Sequence[str] = ()) -> float:
-    """Return `dt`, or raise what is wrong with a model file. It may name lists that only `stores` have."""
+def _checked(model: Model | Run | Place, stores: Sequence[str] = ()) -> tuple[float, str | None]:
+    """Return `dt`, and for a place its model as JSON. That may name lists which only `stores` have."""
     return (
-        model.dt
+        (model.dt, None)
         if isinstance(model, Model | Run)
         else _native.check_launch(_command.location(model), list(stores))
     )
@@ -338,7 +362,7 @@ def _inputs_folder(inputs: contextlib.ExitStack, shared_store: str | None) -> Pa
             inputs.enter_context(_folder_unless_unused(shared))
         # Unlike a `TemporaryDirectory`, it is not removed at exit while a simulation is still committing.
         folder = tempfile.mkdtemp(prefix=".ranvier-inputs-", dir=shared or None)
-    if shared:
+    if shared or is_worker():
         inputs.enter_context(removed_if_killed(folder))
     inputs.callback(shutil.rmtree, folder, ignore_errors=True)
     return Path(folder)

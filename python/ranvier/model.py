@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
 from ranvier._assignments import Point, acting_at, joined, left_at, with_assignments
+from ranvier._command import location
 from ranvier._contents import Contents
 from ranvier._indices import Indices
 from ranvier._initial import make_initial
@@ -86,7 +87,7 @@ class Model(Contents):
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Read a model file, in JSON or TOML."""
-        return cls()._adopt(_with_warnings(parse(_native.load(path))))
+        return cls()._adopt(_with_warnings(parse(_native.load(location(path)))))
 
     @classmethod
     def from_dict(cls, tree: Mapping[str, Any]) -> Self:
@@ -105,8 +106,8 @@ class Model(Contents):
 
         Lists that came from arrays or from a store are written beside it, or into the folder `lists`.
         """
-        path = Path(path).absolute()
-        folder = Path(lists).absolute() if lists else path.parent
+        path = Path(location(path))
+        folder = Path(location(lists)) if lists else path.parent
         tree = self._lists.copy_out(self._for_run()._tree, folder, path.parent)
         save_text(_native.text(to_json(tree), path.suffix == ".toml"), path)
 

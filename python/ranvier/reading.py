@@ -62,9 +62,9 @@ class Run(LearningRun, ReplayableRun):
         If the state of that time was not kept, a fork or `weights` computes it again.
         """
         end = self._clock.end_of(self._clock.time(time))
-        if not self.start <= end <= self.committed:
+        if not self.start <= end <= (last := self._end_of_store()):
             raise UsageError(
-                f"the run has the times from {self.start:g} to {self.committed:g} ms, and not {end:g} ms; "
+                f"the run has the times from {self.start:g} to {last:g} ms, and not {end:g} ms; "
                 "give one of those"
             )
         earlier = copy.copy(self)._ending_at(end)
@@ -120,13 +120,16 @@ class Run(LearningRun, ReplayableRun):
 
     @property
     def committed(self) -> float:
-        """The time through which all is saved."""
-        return self._clock.ms(self._log.refresh())
+        """The time through which these results are saved. For a stage, that is its end."""
+        return self._end_time()
 
     @property
     def finished(self) -> bool:
-        """Whether the end that the last launch asked for is committed, and no longer launch is to go on."""
-        return self._log.is_finished()
+        """Whether the end that the last launch asked for is committed, and no longer launch is to go on.
+
+        Results that end at a time of their own, as those of a stage do, are finished once that is committed.
+        """
+        return self._log.is_finished() if self._end is None else self._last_step() == self._step_limit
 
     @property
     def digest(self) -> str:
@@ -356,7 +359,7 @@ class Run(LearningRun, ReplayableRun):
     ) -> Report:
         """Draw the run on one HTML page, which a notebook shows inline. With a `path`, write it there too."""
         with TemporaryDirectory(prefix="ranvier-") as folder:
-            file = Path(folder, "report.html") if path is None else Path(path).expanduser()
+            file = Path(folder, "report.html") if path is None else Path(_command.location(path))
             self._write("report", file, populations, stop, {"from": start})
             return Report(file.read_text(encoding="utf-8"))
 

@@ -7,6 +7,7 @@ import os
 from dataclasses import dataclass
 from pathlib import Path
 
+from ranvier._command import location
 from ranvier._saving import save_text
 
 
@@ -22,7 +23,7 @@ class Report:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the page to a file."""
-        save_text(self.html, Path(path).expanduser())
+        save_text(self.html, Path(location(path)))
 
     def __repr__(self) -> str:
         return f"<Report: {len(self.html) / 1e3:,.0f} kB of HTML, for a notebook or for `save`>"

@@ -5,11 +5,11 @@ from __future__ import annotations
 import os
 from collections.abc import Mapping
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
 from numpy.typing import ArrayLike
 
+from ranvier._command import location
 from ranvier.spatial.formulas import Formula
 from ranvier.values import Part
 
@@ -101,7 +101,7 @@ class FromParquet(Rule):
 
     def to_tree(self) -> Any:
         """Return the rule as it stands in a model file."""
-        return {"list": str(Path(self.path).absolute())}
+        return {"list": location(self.path)}
 
 
 @dataclass(frozen=True)

@@ -49,6 +49,8 @@ class Simulation:
     # Those through the last step, once they are committed.
     _results: Run | None
     _why_ended: str | None
+    # How many populations and projections its model had at its last step.
+    _counts: tuple[int, int] | None
 
     def __init__(
         self, model: Model, out: Place | None = None, *, progress: bool = True, **options: Unpack[Options]
@@ -241,7 +243,7 @@ class Simulation:
             earlier._end("its model was given to another; to keep both, give each its own `model.copy()`")
         here = [self._session.point, self._session.destination.forks_at if self.time == self.start else None]
         theirs = acting_at(here, model._waiting, model.dt) if self.time else model._waiting
-        session, model._feed = self._session, None
+        session, model._feed, self._counts = self._session, None, None
         model._left = {
             store: it
             for store, it in (model._left | left_behind(model._waiting)).items()
@@ -293,6 +295,8 @@ class Simulation:
         """Return the session, once it has all that is in the model."""
         self._check_is_alive()
         if not self._session.backlog.is_current:
+            if self._counts:
+                self._model._refuse_additions(self._counts)
             self._recorded = [
                 whole[neurons]
                 for whole in self._model._populations.values()
@@ -311,7 +315,7 @@ class Simulation:
             if session.step != before:
                 self._model._waiting, self._model._is_under_way = [], True
                 self._model._was_simulated, self._model._new_patterns = True, set()
-                self._results, session.changes = None, 0
+                self._results, session.changes, self._counts = None, 0, self._model._counts()
 
         try:
             result = work(session)

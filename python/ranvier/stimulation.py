@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Collection
+from copy import deepcopy
 from dataclasses import fields, replace
 from typing import Any, Self
 
@@ -71,6 +72,8 @@ class Stimulation:
         return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
 
     def _give(self, stimulus: Poisson | Current, changed: Collection[str]) -> None:
+        # A later `set` spells it again, when the caller may have filled its arrays with other numbers.
+        stimulus = deepcopy(stimulus)
         entries, draws = self._shares(stimulus), list[Pattern]()
         for entry, earlier in zip(entries, self._entries, strict=False):
             entry |= {

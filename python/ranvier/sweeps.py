@@ -16,6 +16,7 @@ import numpy as np
 
 from ranvier import _command, _native, _progress, _request
 from ranvier._lists import Lists
+from ranvier._saving import save_text
 from ranvier._stopping import passing_on_stops
 from ranvier._table import Table
 from ranvier._time_grid import on_grid
@@ -89,7 +90,7 @@ def sweep(
     trial = model.trial if isinstance(model, Run) and not start_from else None
     model = model.model if isinstance(model, Run) else model
     _request.settle(start_from)
-    points, vary = None if points is None else list(points), _axes(vary or {})
+    points, vary = None if points is None else _points(points), _axes(vary or {})
     all_points, out = _combinations(points, vary), _command.location(out)
     if isinstance(start_from, Run) and start_from._unsaved and start_from._unsaved.has_input:
         if any("model" in point for point in all_points):
@@ -152,6 +153,13 @@ def sweep(
     return Table(told["runs"])
 
 
+def _points(points: Iterable[Mapping[str, Any]]) -> list[Tree]:
+    """Copy each at once, since a generator may yield one dictionary again and again."""
+    if isinstance(points, Mapping):
+        raise UsageError("points is one dictionary; give a list of them, or give lists of values as `vary`")
+    return [dict(it) for it in points]
+
+
 def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
     for name, values in vary.items():
         if isinstance(values, str) or not isinstance(values, Iterable):
@@ -159,14 +167,22 @@ def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
     return {name: list(values) for name, values in vary.items()}
 
 
-def _combinations(points: list[Mapping[str, Any]] | None, vary: Mapping[str, Iterable[Any]]) -> list[Tree]:
+def _combinations(
+    points: Sequence[Mapping[str, Any]] | None, vary: Mapping[str, Iterable[Any]]
+) -> list[Tree]:
     grid = [dict(zip(vary, values, strict=True)) for values in itertools.product(*vary.values())]
     listed = [{}] if points is None else points
     if twice := {name for point in listed for name in point} & vary.keys():
         raise UsageError(f'"{min(twice)}" is in both `points` and `vary`; give it once')
     if not (grid and listed):
         raise UsageError("there are no points to run; give at least one value of each parameter")
-    return [{**point, **rest} for point in listed for rest in grid]
+    return [_with_home({**point, **rest}) for point in listed for rest in grid]
+
+
+def _with_home(point: Tree) -> Tree:
+    """Expand `~` in the model file of a point. It is not made absolute, since it may name the runs."""
+    file = point.get("model")
+    return {**point, "model": os.path.expanduser(file)} if isinstance(file, str | os.PathLike) else point  # noqa: PTH111
 
 
 def _listed(name: str, numbers: Iterable[int] | None) -> str | None:
@@ -189,7 +205,8 @@ def _write_models(
     def save(model: Model, path: Path) -> None:
         unsaved = parent._unsaved if isinstance(parent, Run) else None
         start = _request.start_of(parent) if model._waiting or model._left or unsaved else 0
-        model._for_run(_request.point_of(parent, start), unsaved).save(path, lists=lists)
+        model = model._for_run(_request.point_of(parent, start), unsaved)
+        save_text(to_json(model._lists.for_later(model._tree, lists)), path)
 
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):
@@ -220,7 +237,7 @@ def _write_models(
 def _dt_of(model_file: str) -> float | None:
     """What is wrong with a model is left to the command, since the points may yet put it right."""
     with contextlib.suppress(RanvierError):
-        return _native.check_launch(model_file, [])
+        return _native.check_launch(model_file, [])[0]
     return None
 
 

@@ -24,11 +24,15 @@ pub fn load(py: Python, path: PathBuf) -> Result<String> {
     py.detach(|| checked(Model::load(&path)?))
 }
 
-/// Checks a file as `ranvier run` will, which takes a list that is gone from one of `stores`. Gives its `dt`.
+/// Checks a file as `ranvier run` will, which takes a list that is gone from one of `stores`. Gives its `dt`, and
+/// the model as JSON, with the summary of each list.
 #[pyfunction]
-pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<f64> {
+pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<(f64, String)> {
     let stores: Vec<_> = stores.iter().map(String::as_str).collect();
-    wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check()?.dt_ms))
+    wait(py, async || {
+        let model = ModelSource::open(&path, &stores).await?.model;
+        Ok((model.check()?.dt_ms, model.to_json()))
+    })
 }
 
 /// A `quantity` such as `0.2*nF` in the unit in which such values are held, and that unit.

@@ -304,7 +304,21 @@ impl SweepRequest {
     }
 
     fn model_at(&self, point: &SweepPoint, source: &ModelSource) -> Result<Model, Error> {
-        Ok(source.clone().edited(&[&self.runs.set[..], &point.set].concat(), self.runs.scale)?.model)
+        let with =
+            |set: &[String]| source.clone().edited(&[&self.runs.set[..], set].concat(), self.runs.scale);
+        let model = with(&point.set)?.model;
+        // The model may be valid only with the values of its points.
+        if self.runs.parent.is_some()
+            && !point.set.is_empty()
+            && let Ok(unswept) = with(&[])
+            && let Some(difference) = model.other_initial_values(&unswept.model).unwrap_or_default().first()
+        {
+            return Err(Error::Refused(format!(
+                "a fork begins with the state of its parent, so a swept initial value has no effect: {difference}; \
+                 sweep the value of an entry of `assignments` at the time of the fork"
+            )));
+        }
+        Ok(model)
     }
 
     fn variant(&self, model: Model) -> Result<Variant, Error> {

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 import numpy as np
 
+from ranvier._command import location
 from ranvier._fronts.spelling import refractory_period
 from ranvier.activity import Events, _optional
 from ranvier.errors import ModelError
@@ -79,7 +80,7 @@ def load(
         weight_functions: For edges that name a `weight_function`. They are called as BMTK's PointNet does.
         ignore: The names of `inputs` and `reports` to leave out.
     """
-    path, ignore = Path(config).absolute(), [ignore] if isinstance(ignore, str) else list(ignore)
+    path, ignore = Path(location(config)), [ignore] if isinstance(ignore, str) else list(ignore)
     sections = Config(path)
     _check_settings(sections)
     run, types = sections["run"], read_node_types(sections)

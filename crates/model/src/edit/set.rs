@@ -12,6 +12,10 @@ use crate::list::Summarise;
 use crate::node::{Node, name_of};
 use crate::{Model, schema, syntax};
 
+fn is_at_time_0(assignment: &Json) -> bool {
+    Node::root(assignment).get("time").and_then(|time| time.number().ok()) == Some(0.0)
+}
+
 impl Model {
     /// Applies an override such as `dt=0.05`, `populations.A07/*.params.I_e=5` or `projections.*->I.weight=2`.
     ///
@@ -26,32 +30,63 @@ impl Model {
     /// Applies overrides in turn. A new size or new positions are refused if something cannot follow them, unless
     /// that is replaced as well.
     pub fn set_all(&mut self, assignments: impl IntoIterator<Item: AsRef<str>>) -> Result<()> {
-        let mut edited: Option<Self> = None;
+        let (mut edited, mut names_assignments) = (None::<Self>, false);
         for assignment in assignments {
+            let path = assignment.as_ref().split('=').next().unwrap_or_default();
+            names_assignments |= path.trim().split('.').any(|key| key == "assignments");
             edited = Some(edited.as_ref().unwrap_or(self).overridden(assignment.as_ref())?);
         }
         let Some(edited) = edited else { return Ok(()) };
         edited.refuse_outdated(self, &["size", "positions"])?;
         edited.refuse_other_unions(self)?;
-        edited.refuse_overruled_initial_values(self)?;
+        edited.refuse_overruled_initial_values(self, names_assignments)?;
+        edited.refuse_overruled_weights(self)?;
         *self = edited;
         Ok(())
     }
 
-    /// Refuses an initial value that differs from the `earlier` one, and that no neuron begins with.
-    fn refuse_overruled_initial_values(&self, earlier: &Self) -> Result<()> {
+    /// Refuses an initial value that differs from the `earlier` one, and that some neurons do not begin with. Overrides
+    /// that name the assignments too may mean that for a part of the population.
+    fn refuse_overruled_initial_values(&self, earlier: &Self, names_assignments: bool) -> Result<()> {
         for (index, population) in self.tree["populations"].as_array().into_iter().flatten().enumerate() {
             for assignment in population["assignments"].as_array().into_iter().flatten() {
                 let name = assignment["variable"].as_str().unwrap_or_default();
-                let time_ms = Node::root(assignment).get("time").and_then(|time| time.number().ok());
+                let is_for_all = assignment.get("neurons").is_none();
                 if let Some(initial) =
                     Node::root(&self.tree).find(&format!("/populations/{index}/initial/{name}"))
-                    && (time_ms, assignment.get("neurons")) == (Some(0.0), None)
+                    && is_at_time_0(assignment)
+                    && (is_for_all || !names_assignments)
                     && *initial.json != earlier.tree["populations"][index]["initial"][name]
                 {
-                    let problem = format!("an assignment at time 0 gives all neurons another {name}");
-                    return initial.refuse(problem, "change the value of that assignment, or remove it");
+                    let (whom, fix) = match is_for_all {
+                        true => ("all", "change the value of that assignment, or remove it"),
+                        false => {
+                            ("some", "override that assignment too, with its present value if it is to stay")
+                        }
+                    };
+                    return initial
+                        .refuse(format!("an assignment at time 0 gives {whom} neurons another {name}"), fix);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a projection's `weight` that differs from the `earlier` one, and that no synapse begins with.
+    fn refuse_overruled_weights(&self, earlier: &Self) -> Result<()> {
+        let replaces_all_weights = |assignment: &Json| {
+            is_at_time_0(assignment)
+                && ["weight", "weights"].iter().any(|key| assignment.get(key).is_some())
+                && ["sources", "targets"].iter().all(|key| assignment.get(key).is_none())
+                && assignment.get("variable").is_none_or(|it| it == "w")
+        };
+        for (index, projection) in self.tree["projections"].as_array().into_iter().flatten().enumerate() {
+            if projection["assignments"].as_array().into_iter().flatten().any(replaces_all_weights)
+                && let Some(weight) = Node::root(&self.tree).find(&format!("/projections/{index}/weight"))
+                && earlier.tree["projections"][index].get("weight").is_some_and(|it| it != weight.json)
+            {
+                let problem = "an assignment at time 0 gives all synapses another weight";
+                return weight.refuse(problem, "change the value of that assignment, or remove it");
             }
         }
         Ok(())
