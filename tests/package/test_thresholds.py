@@ -14,6 +14,7 @@ OTHERS = {
     "brian2._distributions._NORMAL_REACH",
     "brian2._running._PARTS_OF_A_REPORT",
     "nest._difference_checks._LAZY_SILENCE_MS",
+    "nest._difference_checks._LONGEST_SHORT_CLAMP",
     "nest._network.NEVER",
     "nest._network._NESTS_SEED",
     "nest._order._MOST_SORTED_STABLY",

@@ -403,6 +403,97 @@ def delays_at_half_steps(nest: Any, differs: bool) -> Any:
     return synapses(nest.GetConnections())
 
 
+def scattered(nest: Any, size: int, dimensions: int = 2) -> Any:
+    points = np.random.default_rng(1).uniform(-0.5, 0.5, (size, dimensions))
+    return nest.Create("iaf_psc_exp", positions=nest.spatial.free(points.tolist(), extent=[1.0] * dimensions))
+
+
+BAR = {"lower_left": [-0.3, -0.05], "upper_right": [0.3, 0.05]}
+
+
+@case("TURNED_BOX")
+def a_turned_bar(nest: Any, differs: bool) -> Any:
+    mask = {"rectangular": BAR | {"azimuth_angle": 45.0 if differs else 0.0}}
+    nest.Connect(
+        layer := scattered(nest, 1000), layer, {"rule": "pairwise_bernoulli", "p": 1.0, "mask": mask}
+    )
+    return nest.num_connections
+
+
+@case("TURNED_BOX")
+def a_selection_by_a_turned_bar(nest: Any, differs: bool) -> Any:
+    layer, mask = (
+        scattered(nest, 1000),
+        nest.CreateMask("rectangular", BAR | {"azimuth_angle": 45.0 * differs}),
+    )
+    return [len(nest.SelectNodesByMask(layer, [it, it], mask)) for it in np.linspace(-0.2, 0.2, 9).tolist()]
+
+
+def arrays(nest: Any, targets: list[int], **flags: bool) -> Any:
+    nest.Create("iaf_psc_exp", 4)
+    rule = {"rule": "one_to_one", **flags}
+    nest.Connect(np.array([1, 2, 3]), np.array(targets), rule, {"weight": np.array([3.0, 4.0, 5.0])})
+    return synapses(nest.GetConnections())
+
+
+@case("FLAGS_OF_ARRAYS")
+def arrays_without_autapses(nest: Any, differs: bool) -> Any:
+    return arrays(nest, [1 if differs else 2, 3, 4], allow_autapses=False)
+
+
+@case("FLAGS_OF_ARRAYS")
+def symmetric_arrays(nest: Any, differs: bool) -> Any:
+    return arrays(nest, [2, 3, 4], make_symmetric=differs)
+
+
+@case("SKIPPED_VALUE")
+def an_autapse_that_is_left_out(nest: Any, differs: bool) -> Any:
+    cells, rule = nest.Create("iaf_psc_exp", 5), {"rule": "one_to_one", "allow_autapses": False}
+    sources, targets = ([0, 1, 2], [0, 3, 4]) if differs else ([0, 1, 4], [2, 3, 4])
+    nest.Connect(cells[sources], cells[targets], rule, {"weight": np.array([1.0, 2.0, 3.0])})
+    return synapses(nest.GetConnections())
+
+
+def found_early(nest: Any, later_model: str) -> Any:
+    a, b = nest.Create("iaf_psc_exp", 3), nest.Create("iaf_psc_exp", 3)
+    nest.Connect(b, a, "one_to_one", {"weight": 2.0})
+    found = nest.GetConnections(b, a)
+    nest.Connect(a, b, "one_to_one", {"weight": 3.0, "synapse_model": later_model})
+    nest.Connect(a, nest.Create("spike_recorder"))
+    return found
+
+
+@case("OLD_COLLECTION")
+def setting_an_old_collection(nest: Any, differs: bool) -> Any:
+    found = found_early(nest, "static_synapse" if differs else "stdp_synapse")
+    nest.Simulate(10.0)
+    found.weight = 7.0
+    return synapses(nest.GetConnections())
+
+
+@case("OLD_COLLECTION")
+def reading_an_old_collection(nest: Any, differs: bool) -> Any:
+    found = found_early(nest, "static_synapse")
+    if differs:
+        nest.GetConnections()
+    return found.weight
+
+
+@case("TRANSMITTER_COPIES")
+def connections_to_a_transmitter(nest: Any, differs: bool) -> Any:
+    nest.local_num_threads = 3
+    nest.Connect(nest.Create("parrot_neuron", 2), nest.Create("volume_transmitter"))
+    return len(nest.GetConnections()) if differs else nest.num_connections
+
+
+@case("SHORT_CLAMP")
+def a_short_clamp(nest: Any, differs: bool) -> Any:
+    values = {"I_e": np.linspace(1000, 3000, 20), "t_clamp": 0.1 if differs else 0.5}
+    spikes = recorded(nest, nest.Create("aeif_psc_delta_clopath", 20, values))
+    nest.Simulate(300.0)
+    return spikes()
+
+
 @case("WAVEFORM_RELAXATION")
 def gap_junctions(nest: Any, differs: bool) -> Any:
     nest.use_wfr = differs
@@ -450,7 +541,7 @@ def table(nest: Any) -> Any:
 def test_the_manual_has_the_table_of_the_code(table: Any) -> None:
     section = MANUAL.read_text().split("\n### Other numbers\n")[1].split("\n#")[0]
     rows = [line.split(" | ") for line in section.splitlines() if line.startswith("| ")][1:]
-    answers = [(f"| {it.call}", "a warning" if it.is_of_rounding else "refused") for it in table]
+    answers = [(f"| {it.call}", "a warning" if it.only_warns else "refused") for it in table]
     assert [(row[0], row[1]) for row in rows] == answers
     assert {it.values[0] for it in CASES} == {it.name for it in table}
 
@@ -459,8 +550,8 @@ def test_the_manual_has_the_table_of_the_code(table: Any) -> None:
 def test_a_difference_is_loud(nest: Any, both: Both, table: Any, difference: str, script: Case) -> None:
     row = table[difference]
     words = max(re.split(r"\{.*?\}", row.problem), key=len)
-    rounding = pytest.warns(nest.DifferenceWarning, match=words)
-    with rounding if row.is_of_rounding else pytest.raises(nest.Unsupported, match=words):
+    warning = pytest.warns(nest.DifferenceWarning, match=words)
+    with warning if row.only_warns else pytest.raises(nest.Unsupported, match=words):
         script(nest, True)
     nest.ResetKernel()
     nest.setup(strict=False, threads=1)

@@ -12,7 +12,7 @@ import pytest
 
 import ranvier as rv
 
-from .comparing import Both, Script, assert_same, synapses
+from .comparing import Both, Script, assert_same, in_order, synapses
 
 
 @pytest.mark.filterwarnings("ignore:(?s).*is deprecated")
@@ -97,7 +97,8 @@ def test_the_seed_decides_all_and_the_threads_nothing(nest: Any) -> None:
         cells, recorder = network(nest)
         nest.rng_seed = after or before
         nest.Simulate(100.0)
-        return synapses(nest.GetConnections(cells, cells)).tobytes(), recorder.events["senders"].tobytes()
+        senders = in_order(recorder.events)["senders"]
+        return synapses(nest.GetConnections(cells, cells)).tobytes(), senders.tobytes()
 
     first, same, trial, other = (outcome(*it) for it in [(5, None, 1), (5, None, 3), (5, 6, 1), (6, None, 1)])
     assert first == same

@@ -150,3 +150,15 @@ def test_so_it_does_if_values_may_follow_from_a_random_rule(nest: Any, time: flo
     nest.Simulate(5.0)
     with pytest.raises(rv.RanvierError, match="seed") if is_set else nullcontext():
         rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)
+
+
+@pytest.mark.parametrize("read", ["n_events", "V_m", None])
+def test_so_it_does_if_values_may_follow_from_results(nest: Any, read: str | None) -> None:
+    cells, recorder = nest.Create("iaf_psc_exp", 2), nest.Create("spike_recorder")
+    nest.Connect(nest.Create("poisson_generator", params={"rate": 9e4}), cells)
+    nest.Connect(cells, recorder)
+    nest.Simulate(5.0)
+    cells.I_e = 1.0 + np.sum((recorder if read == "n_events" else cells).get(read) if read else 0)
+    nest.Simulate(5.0)
+    with pytest.raises(rv.RanvierError, match="seed 2 would repeat") if read else nullcontext():
+        rv.run(nest.get_run().model, duration=1, seed=2, threads=1, progress=False)

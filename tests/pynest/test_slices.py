@@ -1,5 +1,6 @@
 """Synapses are read and changed as NEST's are, also in the middle of one of its slices of min_delay."""
 
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -154,3 +155,26 @@ def test_a_script_that_reads_in_the_middle_of_slices_resumes(nest: Any) -> None:
             nest.GetConnections(cells[2]).weight = 3.0
         results.append(seen)
     assert results[0] == results[2]
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+@pytest.mark.parametrize("record_to", ["memory", "ascii"])
+def test_recorders_have_their_events_in_nests_order(both: Both, threads: int, record_to: str) -> None:
+    def script(nest: Any) -> Any:
+        nest.local_num_threads = threads
+        cells = nest.Create("iaf_psc_alpha", 4, {"I_e": [9e3, 12e3, 15e3, 20e3], "t_ref": 0.1})
+        times = {"spike_times": [0.3, 0.5, 2.2, 130.0]}
+        others = nest.Create("spike_generator", 2, times) + nest.Create("spike_train_injector", 1, times)
+        recorder = nest.Create("spike_recorder", params={"record_to": record_to})
+        meter = nest.Create("voltmeter", params={"interval": 0.5, "record_to": record_to})
+        nest.Connect(cells + others, recorder, syn_spec={"delay": 1.3})
+        for some in cells[[0, 1, 3]], cells[2]:
+            nest.Connect(meter, some, syn_spec={"delay": 1.3})
+        with nest.RunManager():
+            for ms in 1.5, 0.4, 250.0, 2.0:
+                nest.Run(ms)
+        if record_to == "memory":
+            return recorder.events, meter.events
+        return {it.name: it.read_text().splitlines()[2:] for it in Path().glob("*.dat")}
+
+    assert_same(*both(script))

@@ -1,5 +1,6 @@
 """Layers, masks and spatial parameters are NEST's."""
 
+import warnings
 from typing import Any
 
 import numpy as np
@@ -176,3 +177,76 @@ def test_delays_halfway_between_two_steps_in_a_large_rule(both: Both) -> None:
         return synapses(nest.GetConnections())
 
     assert_same(*both(script))
+
+
+def scattered(nest: Any, size: int) -> Any:
+    points = np.random.default_rng(1).uniform(-0.5, 0.5, (size, 2))
+    return nest.Create("iaf_psc_exp", positions=nest.spatial.free(points.tolist(), extent=[1.0, 1.0]))
+
+
+def test_the_delay_of_a_rule_without_synapses_does_not_count(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        far = nest.Create("iaf_psc_exp", positions=nest.spatial.grid([10, 10], center=[5.0, 0.0]))
+        rule = {"rule": "pairwise_bernoulli", "p": 1.0, "mask": {"circular": {"radius": 0.1}}}
+        nest.Connect(near := scattered(nest, 150), far, rule, {"delay": 0.2})
+        meter = nest.Create("voltmeter", params={"interval": 0.5})
+        nest.Connect(meter, near[0], syn_spec={"delay": 2.0})
+        nest.Simulate(10.0)
+        return nest.min_delay, nest.num_connections, meter.events
+
+    assert_same(*both(script))
+
+
+@pytest.mark.parametrize("end", ["in", "out"])
+def test_a_degree_that_takes_all_nodes_has_exact_weights(both: Both, end: str) -> None:
+    def script(nest: Any) -> Any:
+        rule = {"rule": f"fixed_{end}degree", f"{end}degree": 120, "allow_multapses": False}
+        nest.Connect(layer := scattered(nest, 120), layer, rule, {"weight": 1 + nest.spatial.distance})
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script))
+
+
+def test_a_probability_far_above_1_is_1(both: Both) -> None:
+    def script(nest: Any) -> Any:
+        rule = {"rule": "pairwise_bernoulli", "p": 1e7 + nest.spatial.distance}
+        nest.Connect(layer := scattered(nest, 400), layer, rule, {"weight": 1 + nest.spatial.distance})
+        return nest.num_connections, synapses(nest.GetConnections(layer[7]))
+
+    assert_same(*both(script))
+
+
+def with_one_pair(nest: Any, distance: float) -> Any:
+    """Create 2,000 nodes, of which two that no sample has are this far apart."""
+    points = np.random.default_rng(1).uniform(-0.5, 0.5, (2000, 2))
+    points[1:3] = [0, 0], [distance, 0]
+    return nest.Create("iaf_psc_exp", positions=nest.spatial.free(points.tolist(), extent=[1.0, 1.0]))
+
+
+@pytest.mark.parametrize("is_union", [False, True])
+def test_a_single_pair_on_an_edge_is_found_in_a_large_layer(nest: Any, is_union: bool) -> None:
+    def connect(radius: float) -> None:
+        mask = nest.CreateMask("circular", {"radius": radius})
+        nest.Connect(
+            layer, layer, {"rule": "pairwise_bernoulli", "p": 1.0, "mask": mask | mask if is_union else mask}
+        )
+
+    layer = with_one_pair(nest, 0.03)
+    with pytest.warns(nest.DifferenceWarning, match="edge"):
+        connect(0.03)
+    with warnings.catch_warnings(action="error"):
+        connect(0.031)
+
+
+def test_a_single_delay_at_a_half_step_is_found_in_a_large_rule(
+    nest: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("ranvier.nest._rules._MOST_MEASURED", 0)
+    rule = {"rule": "pairwise_bernoulli", "p": 1.0, "mask": {"circular": {"radius": 0.06}}}
+    # NEST rounds 0.145 ms down.
+    nest.resolution = 0.01
+    layer = with_one_pair(nest, 0.145 - 0.125)
+    with pytest.warns(nest.DifferenceWarning, match="halfway"):
+        nest.Connect(layer, layer, rule, {"delay": 0.125 + nest.spatial.distance})
+    with warnings.catch_warnings(action="error"):
+        nest.Connect(layer, layer, rule, {"delay": 0.126 + nest.spatial.distance})

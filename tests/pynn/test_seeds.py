@@ -268,6 +268,8 @@ def test_equal_connectors_connect_the_same_pairs_of_a_scattered_view(view_is_fir
         "noise",
         "summed",
         "counted",
+        "own cells",
+        "spikes",
     ],
 )
 def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: str) -> None:
@@ -287,6 +289,12 @@ def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: s
             cells.set(i_offset=np.nansum(rule.get("delay", "array"), axis=0))
         case "counted":
             rule.set(weight=1 / len(rule))
+        case "own cells":
+            cells.set(i_offset=uniform(1))
+        case "spikes":
+            cells.record("spikes")
+            sim.run(1)
+            cells.set(i_offset=1 + cells.mean_spike_count())
         case "clone":
             sim.Projection(cells, cells, sim.CloneConnector(rule))
         case "background":
@@ -296,6 +304,6 @@ def test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws(kind: s
             cells.inject(noise := sim.NoisyCurrentSource())
             noise.record()
     sim.run(1)
-    is_taken = kind in ("rule", "read rule", "own list")
+    is_taken = kind in ("rule", "read rule")
     with nullcontext() if is_taken else pytest.raises(ranvier.RanvierError, match="seed 2 would repeat"):
         assert ranvier.run(sim.get_runs()[0].model, 1, seed=2, threads=1, progress=False).seed == 2

@@ -154,3 +154,31 @@ def test_the_last_run_of_a_script_that_records_noise_can_be_lengthened(stop: flo
 
     for duration in 3, 8, 120:
         assert script("store", duration) == script(f"new{duration}", duration)
+
+
+def test_a_reset_finishes_the_segment_so_that_it_may_be_moved() -> None:
+    cell = staged((1, 20), (2, 20))
+    sim.reset()
+    Path("store/segment000").rename("kept")
+    assert rv.open("kept").status()["state"] == "finished"
+    sim.run(10)
+    assert len(cell.get_data().segments) == 2
+    sim.end()
+
+
+def test_a_spawned_worker_of_an_unchanged_script_runs_on_ranvier() -> None:
+    Path("script.py").write_text(
+        "import multiprocessing\n"
+        "import pyNN.nest as sim\n"
+        "sim.setup(store='store', threads=1)\n"
+        "def trial(current):\n"
+        "    sim.Population(1, sim.IF_curr_exp(i_offset=current))\n"
+        "    sim.run(5)\n"
+        "    return sim.__name__\n"
+        "if __name__ == '__main__':\n"
+        "    with multiprocessing.get_context('spawn').Pool(1, maxtasksperchild=1) as pool:\n"
+        "        print(*pool.map(trial, [1, 2], 1))\n"
+    )
+    command = [sys.executable, "-m", "ranvier.pynn", "--instead-of", "nest", "script.py"]
+    assert subprocess.check_output(command, text=True, timeout=300).split() == ["ranvier.pynn"] * 2
+    assert stores() == ["segment000"] * 2

@@ -22,9 +22,7 @@ def main() -> None:
     )
     parser.add_argument("--seed", type=int, help="as if the script began with seed(SEED)")
     parser.add_argument("--threads", type=int, help="the default is all cores")
-    arguments = parser.parse_args()
-    install(arguments)
-    scripts.hand_over(arguments)
+    scripts.hand_over("brian2", parser.parse_args())
 
 
 def install(arguments: Namespace) -> None:

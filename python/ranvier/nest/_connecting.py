@@ -9,9 +9,10 @@ from typing import Any
 import numpy as np
 
 from ranvier.errors import ModelError
-from ranvier.nest import _by_row, _coupling, _difference_checks, _pairings, _pairs
-from ranvier.nest._arrays import Floats, Ints, groups
+from ranvier.nest import _by_row, _coupling, _difference_checks, _masks, _pairings, _pairs
+from ranvier.nest._arrays import Flags, Floats, Ints, groups
 from ranvier.nest._catalog import Model, Role, learns
+from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._geometry import is_oversized, mask_of
 from ranvier.nest._limits import check_params
@@ -19,7 +20,7 @@ from ranvier.nest._network import Network
 from ranvier.nest._nodes import Part
 from ranvier.nest._pairs import ConnSpec, End
 from ranvier.nest._parameters import Parameter, Sites, evaluate
-from ranvier.nest._rules import add_rules, warn_of_edges
+from ranvier.nest._rules import NoSynapses, add_rules, has_fixed_pairs, has_given_positions
 from ranvier.nest._syn_spec import OF_EVERY_SYNAPSE, SynSpec, law_for_ranks
 from ranvier.nest._synapses import MOST_LISTED
 
@@ -27,8 +28,6 @@ from ranvier.nest._synapses import MOST_LISTED
 _FEWEST_IN_A_RULE = 2000
 # Between whole populations, with at least so many nodes each, even a thin rule stays one.
 _FEWEST_AT_AN_END = 100
-# The partners of a few nodes tell about how many synapses a spatial rule has, and their delays.
-_SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
 
 
 def connect(
@@ -47,16 +46,22 @@ def connect(
     ends = _spatial_ends(spec, pre, post) if is_spatial else (End(_ids(pre)), End(_ids(post)))
     if is_spatial:
         _difference_checks.check_spatial_rule(spec, *ends)
-    if spec.mask is not None:
-        warn_of_edges(spec, *ends)
     expected, sample = _estimate(spec, *ends)
+    if spec.mask is not None:
+        is_exact = has_given_positions(*ends) and has_fixed_pairs(spec, *ends, expected, sample)
+        _masks.check_mask(spec, (pre, post), *ends, expected if is_exact else None)
+    if spec.rule == "one_to_one" and len(ends[0].ids) == len(ends[1].ids):
+        _check_skipped_values(spec, synapses, ends[0].ids == ends[1].ids)
     sizes = [len(it.ids) for it in ends]
     are_large = math.prod(sizes) >= _FEWEST_AT_AN_END**2 and min(sizes) >= (
         10 if is_spatial else _FEWEST_AT_AN_END
     )
     if expected >= _FEWEST_IN_A_RULE or (are_large and (expected or is_spatial)):
         try:
-            return add_rules(network, pre, post, spec, synapses, ends, expected, sample)
+            with network.connecting():
+                return add_rules(network, pre, post, spec, synapses, ends, expected, sample)
+        except NoSynapses:
+            return None
         except ModelError as obstacle:
             if expected > MOST_LISTED:
                 what = f"a rule of {expected:.2g} synapses where {obstacle.message}"
@@ -84,7 +89,25 @@ def connect_arrays(
     for synapse in synapses:
         # NEST takes arrays as they are.
         _coupling.check_connect(synapse.model.base, is_symmetric=True, uses_wfr=network.uses_wfr)
+    if not spec.allow_autapses and (sources == targets).any():
+        Difference.FLAGS_OF_ARRAYS.report(flag="allow_autapses")
+    if spec.make_symmetric and len(sources):
+        Difference.FLAGS_OF_ARRAYS.report(flag="make_symmetric")
     _add_rows(network, sources, targets, spec, synapses, Sites(len(sources)), sources.shape, has_devices)
+
+
+def _check_skipped_values(spec: ConnSpec, synapses: list[SynSpec], are_autapses: Flags) -> None:
+    """Where `one_to_one` leaves out an autapse, NEST gives its entry of an array to the next pair."""
+    arrays = (
+        it
+        for one in synapses
+        for it in one.values.values()
+        if isinstance(it, np.ndarray) and it.shape == are_autapses.shape
+    )
+    for array in arrays if not spec.allow_autapses else ():
+        if (array[~are_autapses] != array[: np.count_nonzero(~are_autapses)]).any():
+            return Difference.SKIPPED_VALUE.report()
+    return None
 
 
 def _check_models(network: Network, ends: list[tuple[Model, Model]], synapses: list[SynSpec]) -> bool:
@@ -100,6 +123,8 @@ def _check_models(network: Network, ends: list[tuple[Model, Model]], synapses: l
         if varying <= set(OF_EVERY_SYNAPSE):
             check_params(synapse.kind(dict.fromkeys(varying, 0)), network.dt)
     _difference_checks.check_connect(ends)
+    if any(not (source.is_device or target.is_device) for source, target in ends):
+        network.connects.update(it.model.name for it in synapses)
     return any(source.role > Role.PARROT or target.role > Role.NEURON for source, target in ends)
 
 
@@ -156,15 +181,12 @@ def _estimate(spec: ConnSpec, pre: End, post: End) -> tuple[float, Sites]:
     is_fixed, is_number = spec.rule.startswith("fixed"), not isinstance(spec.argument, Parameter)
     if is_number and not pre.layer:
         return choosers * spec.argument * (1 if is_fixed else pool), Sites(0)
-    sampled, degrees, partners = (
-        np.linspace(0, choosers - 1, min(choosers, _SAMPLED_NODES, 1 + _SAMPLED_PAIRS // pool), dtype=int),
-        [],
-        [],
-    )
+    sampled, degrees, partners = np.array(_pairs.some_choosers(spec, pre, post)), [], []
     for chooser in sampled.tolist():
         places, p = _pairs.candidates(spec, pre, post, chooser)
         p = np.broadcast_to(1.0 if p is None else p, places.shape)
-        degrees.append(evaluate(spec.argument, Sites(1))[0] if is_fixed else p.sum())
+        means = p.clip(0, None if spec.rule == "pairwise_poisson" else 1)
+        degrees.append(evaluate(spec.argument, Sites(1))[0] if is_fixed else means.sum())
         partners.append(places[p * choosers > 1])
     ends = [sampled.repeat(list(map(len, partners))), np.concatenate(partners)]
     sample = _pairs.sites(spec, pre, post, *(ends[::-1] if spec.is_around_target else ends))

@@ -8,8 +8,9 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from ranvier._fronts.segments import Folder
 from ranvier.errors import UsageError
-from ranvier.launch import Options
+from ranvier.launch import Options, fixed
 from ranvier.nest import _difference_checks, _differences
 from ranvier.nest._errors import NESTErrors, Unsupported, unknown
 from ranvier.nest._kernel import VerbosityLevel, kernel
@@ -54,7 +55,7 @@ def setup(store: str | os.PathLike[str] | None = None, *, strict: bool = True, *
         raise UsageError(unknown("option of setup", name, _OPTIONS))
     if kernel.runner:
         raise UsageError("this network is being simulated already; call setup before, or after ResetKernel")
-    kernel.folder, kernel.options, kernel.segments = store, options, 0
+    kernel.folder, kernel.options = Folder(store), fixed(options)
     _differences.is_strict = strict
 
 
@@ -62,6 +63,7 @@ def get_run() -> Results:
     """Commit, and return all that was simulated since `ResetKernel`, for Ranvier's reports and exports."""
     if not (kernel.runner and kernel.runner.ranks.has_begun):
         raise UsageError("no neuron has been simulated yet; call Simulate first")
+    kernel.network.has_shown_draws = True
     with kernel.running() as runner:
         return runner.ranks.results()
 

@@ -48,6 +48,8 @@ _PAIRING = {"stdp_synapse", "stdp_pl_synapse_hom", "stdp_triplet_synapse", "voge
 _PAIRING |= {"stdp_nn_symm_synapse", "stdp_nn_restr_synapse", "stdp_nn_pre_centered_synapse"}
 # A `lazy` synapse takes its target's spikes early only once its source has been silent for so many ms.
 _LAZY_SILENCE_MS = 2000
+# NEST's solver takes short substeps at a spike. After more steps than these, they are whole steps again.
+_LONGEST_SHORT_CLAMP = 4
 
 
 def check_create() -> None:
@@ -67,6 +69,15 @@ def check_connect(ends: list[tuple[Model, Model]]) -> None:
             has_spikes_on_their_way = runner.may_have_undelivered_spikes()
         if has_spikes_on_their_way:
             Difference.LATE_CONNECT.report()
+
+
+def check_listing(targets: Ints) -> None:
+    """Check a call of `GetConnections` that has found connections to these nodes."""
+    if (
+        kernel.settings["local_num_threads"] > 1
+        and (kernel.network.nodes.roles(targets) == Role.TRANSMITTER).any()
+    ):
+        Difference.TRANSMITTER_COPIES.report()
 
 
 def check_spatial_rule(spec: ConnSpec, pre: End, post: End) -> None:
@@ -148,6 +159,10 @@ def check_run(ms: float, *, prepares: bool) -> None:
     for block in network.nodes.blocks:
         if block.model.role == Role.TRANSMITTER:
             _check_intervals(block, network.step + steps)
+        elif block.model.base == "aeif_psc_delta_clopath":
+            clamp, slope = (block.column(it, np.arange(block.size)) for it in ("t_clamp", "Delta_T"))
+            if ((clamp <= network.ms(_LONGEST_SHORT_CLAMP)) & (slope > 0)).any():
+                Difference.SHORT_CLAMP.report(steps=_LONGEST_SHORT_CLAMP)
         elif block.model.base == "iaf_bw_2001":
             for node in _spike_recorders_of(block).tolist():
                 device = kernel.recorders[node].device

@@ -1,7 +1,7 @@
 """The known ways in which Ranvier would give other numbers than NEST. None of them passes in silence.
 
 Each has a row in the table "Other numbers" of `docs/from-nest.md`. A call that meets one is refused, unless
-the script has given `strict=False` to `setup`, or NEST's own number is an error of rounding. Then it warns.
+the script has given `strict=False` to `setup`, or NEST's own answer is plainly an error. Then it warns.
 """
 
 from __future__ import annotations
@@ -28,7 +28,7 @@ class Difference(Enum):
         call: What meets it, in the words of the row's first cell.
         problem: What would differ.
         advice: What to write instead.
-        is_of_rounding: Whether NEST's own answer is an error of rounding, so that a warning is enough.
+        only_warns: Whether NEST's own answer is plainly an error, so that a warning is enough.
     """
 
     ORDER = (
@@ -111,24 +111,64 @@ class Difference(Enum):
     )
     MASK_EDGE = (
         "a mask with nodes on its edge",
-        "nodes lie on the edge of this mask, and NEST loses some of those to rounding or takes them twice",
+        "nodes may lie on the edge of this mask, and NEST loses some of those to rounding or has them twice",
         "move the edge a little",
         True,
     )
     HALF_STEPS = (
         "a `Connect` with delays by distance that lie halfway between two steps",
-        "some of these delays lie halfway between two steps and are rounded up, where NEST rounds down",
+        "some of these delays may lie halfway between two steps and are rounded up, where NEST rounds down",
         "add a little to the delays",
         True,
     )
+    TURNED_BOX = (
+        "a rectangular or box mask with an angle",
+        "NEST can take nodes outside a turned rectangle or box and miss some within it, and Ranvier takes "
+        "just those within",
+        "for the same synapses in both, turn the positions in place of the mask",
+        True,
+    )
+    FLAGS_OF_ARRAYS = (
+        "a `Connect` of arrays of ids with `allow_autapses=False` or `make_symmetric`",
+        "NEST would ignore {flag} for arrays of ids, and Ranvier heeds it",
+        "leave it out, and give just the pairs that are meant",
+        True,
+    )
+    SKIPPED_VALUE = (
+        "a `Connect` by `one_to_one` with an array of values, which leaves out an autapse",
+        "NEST would give the value of an autapse that is left out to the next pair, and Ranvier gives each "
+        "pair its own",
+        "leave that pair out of the collections and of the array",
+        True,
+    )
+    OLD_COLLECTION = (
+        "a `get` or a `set` on connections that were found before a later `Connect`",
+        "NEST has sorted its connections anew since these were found and may take others for them, and "
+        "Ranvier keeps to those that were found",
+        "call GetConnections again",
+        True,
+    )
+    TRANSMITTER_COPIES = (
+        "a `GetConnections` that finds connections to a `volume_transmitter`, with several threads",
+        "NEST would list each connection to a volume_transmitter once for each thread, and Ranvier does once",
+        "use one thread, or count distinct pairs",
+        True,
+    )
+    SHORT_CLAMP = (
+        "a `Simulate` with an `aeif_psc_delta_clopath` whose `t_clamp` is a few steps",
+        "NEST ends so short a clamp after a substep of its solver, and Ranvier at the end of a step, so "
+        "spikes can come a step apart",
+        "choose a resolution at which t_clamp lasts over {steps} steps",
+        True,
+    )
 
-    def __init__(self, call: str, problem: str, advice: str, is_of_rounding: bool = False) -> None:
-        self.call, self.problem, self.advice, self.is_of_rounding = call, problem, advice, is_of_rounding
+    def __init__(self, call: str, problem: str, advice: str, only_warns: bool = False) -> None:
+        self.call, self.problem, self.advice, self.only_warns = call, problem, advice, only_warns
 
     def report(self, **facts: object) -> None:
         """Refuse the script's call, or warn of it. The `facts` fill the gaps of the message."""
         message = f"{self.problem}; {self.advice}".format(**facts)
-        if is_strict and not self.is_of_rounding:
+        if is_strict and not self.only_warns:
             raise Unsupported(f"{message}. To go on with Ranvier's answer, give nest.setup strict=False")
         warn(message, DifferenceWarning)
 

@@ -32,6 +32,7 @@ class Layer:
     extent: Floats
     wraps: bool
     shape: Ints | None = None
+    is_drawn: bool = False
 
     @classmethod
     def of(cls, given: object, size: int) -> Layer:
@@ -112,7 +113,7 @@ def _free(given: spatial.free, size: int) -> Layer:
     extent = np.ceil(high - low) if given.extent is None else np.array(given.extent, float)
     if (high - low > extent).any():
         raise NESTErrors.BadProperty(f"the nodes spread over {high - low}, which is more than the extent")
-    return Layer(points, (low + high) / 2, extent, bool(given.edge_wrap))
+    return Layer(points, (low + high) / 2, extent, bool(given.edge_wrap), is_drawn=bool(is_drawn))
 
 
 class Mask:
@@ -124,18 +125,21 @@ class Mask:
         tree: A single shape, as a model file spells it.
     """
 
-    def __init__(self, inside: Callable[[Floats], Flags], corners: Floats, tree: Tree | None = None) -> None:
-        self.inside, self.corners, self.tree = inside, corners, tree
+    def __init__(self, inside: Callable[[Floats], Flags], corners: Floats, shapes: list[Tree]) -> None:
+        self.inside, self.corners, self._shapes = inside, corners, shapes
+        self.tree = shapes[0] if len(shapes) == 1 else None
 
     def __or__(self, other: Mask) -> Mask:
         corners = np.sort([*self.corners, *other.corners], axis=0)[[0, -1]]
-        return Mask(lambda it: self.inside(it) | other.inside(it), corners)
+        return Mask(lambda it: self.inside(it) | other.inside(it), corners, self._shapes + other._shapes)
 
     def __and__(self, other: Mask) -> Mask:
-        return Mask(lambda it: self.inside(it) & other.inside(it), self.corners)
+        return Mask(lambda it: self.inside(it) & other.inside(it), self.corners, self._shapes + other._shapes)
 
     def __sub__(self, other: Mask) -> Mask:
-        return Mask(lambda it: self.inside(it) & ~other.inside(it), self.corners)
+        return Mask(
+            lambda it: self.inside(it) & ~other.inside(it), self.corners, self._shapes + other._shapes
+        )
 
     def Inside(self, point: Any) -> bool:
         """Tell whether the point lies inside."""
@@ -168,10 +172,22 @@ class Mask:
             anchors = anchors + layer.extent * np.rint((nodes - anchors - (low + high) / 2) / layer.extent)
         return anchors - nodes if is_mirrored else nodes - anchors
 
+    @property
+    def has_turned_box(self) -> bool:
+        """Whether any of its shapes is a rectangle or a box with an angle."""
+        boxes = (it.get("rectangular") or it.get("box") or {} for it in self._shapes)
+        return any(it.get("azimuth_angle") or it.get("polar_angle") for it in boxes)
+
+    @property
+    def small_shift(self) -> Floats:
+        """An offset beyond any rounding. It is slanted, so that it runs along no edge that a script gives."""
+        return np.asarray(
+            1e-10 * np.abs(self.corners).max() * np.sqrt([0.2, 0.3, 0.7])[: self.corners.shape[1]]
+        )
+
     def has_on_its_edge(self, offsets: Floats) -> bool:
         """Tell whether rounding could move any of these offsets in or out."""
-        # The shift is slanted, so that it runs along no edge that a script would give.
-        shift = 1e-10 * np.abs(self.corners).max() * np.sqrt([0.2, 0.3, 0.7])[: offsets.shape[-1]]
+        shift = self.small_shift
         return bool((self.inside(offsets + shift) != self.inside(offsets - shift)).any())
 
     def is_exact_between(self, *layers: Layer) -> bool:
@@ -209,7 +225,7 @@ def mask_of(given: Mask | Mapping[str, Any], layer: Layer | None = None) -> Mask
         keys.get("radius", keys.get("outer_radius", keys.get("major_axis", 0) / 2)),
     )
     corners = np.array([keys.get("lower_left", -reach), keys.get("upper_right", reach)])
-    return Mask(partial(_inside, name, keys), corners + keys.get("anchor", 0.0), {name: keys})
+    return Mask(partial(_inside, name, keys), corners + keys.get("anchor", 0.0), [{name: keys}])
 
 
 def is_oversized(mask: Mask, layer: Layer) -> bool:

@@ -14,6 +14,7 @@ import numpy as np
 
 from ranvier._fronts import segments
 from ranvier.errors import ModelError
+from ranvier.nest._catalog import Role
 from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
 from ranvier.nest._network import Network
@@ -100,22 +101,23 @@ class Kernel:
     runner: Runner | None = None
 
     def __init__(self) -> None:
-        self.folder: str | os.PathLike[str] | None = None
+        self.folder = segments.Folder(None)
         self.options: dict[str, Any] = {}
-        self.verbosity, self.segments = VerbosityLevel.INFO, 0
+        self.verbosity = VerbosityLevel.INFO
         # The simulation whose processes the next segment takes over, and the process that has started them.
         self._idle: Simulation | None = None
         self._owner = os.getpid()
         self.reset()
 
     def reset(self) -> None:
-        """Forget the network."""
-        if self.runner:
-            self._idle = self.runner.ranks.simulation
-            if self._owner == os.getpid():
-                self.runner.ranks.dismiss_copies()
-                if self.folder and self.runner.ranks.has_begun and not self._failure:
-                    self.runner.ranks.results()
+        """Forget the network, and finish its run. If that fails, the next network gets new processes."""
+        runner = self.runner
+        self._forget()
+        if runner and self._owner == os.getpid():
+            self._idle = None
+            self._idle = runner.ranks.finish()
+
+    def _forget(self) -> None:
         self.network, self.runner, self.is_prepared = Network(), None, False
         self.recorders, self.settings = Recorders(self.network), _SETTINGS | _OF_NESTS_PERFORMANCE
         self.settings |= {it: os.environ.get(f"NEST_{it.upper()}", "") for it in ("data_path", "data_prefix")}
@@ -229,7 +231,8 @@ class Kernel:
         ):
             self.recorders.open(files)
         self.opened, self.is_prepared = (files, self.network.nodes.count), True
-        self.network.prepared_at = self.network.step
+        self.network.prepared_at, self.network.threads = self.network.step, files.total_num_virtual_procs
+        self.network.note_sorted()
 
     def run(self, ms: float) -> None:
         """Simulate so many more ms."""
@@ -242,6 +245,7 @@ class Kernel:
             return
         if self.runner and not self._failure:
             self.runner.limits.check_changes()
+        network.run_starts.append(network.step)
         with self.timing("time_simulate"), self.running() as runner:
             try:
                 runner.simulate(network.step + steps)
@@ -251,9 +255,9 @@ class Kernel:
                 runner.update_recorder(node)
         if (
             network.step == steps
-            and self.segments == 1
+            and self.folder.count == 1
             and self.options.get("overwrite")
-            and (store := segments.place_of(self.folder, 0))
+            and (store := self.folder.store(0))
         ):
             segments.retire_all_but(store)
 
@@ -283,7 +287,11 @@ class Kernel:
     def count_connections(self, model: str | None = None) -> int:
         """Return the number of all connections, or of those of one synapse model."""
         table, rules = self.network.table, [it for it in self.network.rules if it.rows is None]
-        listed = np.array([model in (None, it.model) for it in table.kinds], bool)[table.kind].sum()
+        is_counted = np.array([model in (None, it.model) for it in table.kinds], bool)[table.kind]
+        listed = is_counted.sum()
+        if copies := self.settings["local_num_threads"] - 1:
+            # NEST has a volume_transmitter, and the connections to it, on each thread.
+            listed += copies * np.sum(self.network.nodes.roles(table.target[is_counted]) == Role.TRANSMITTER)
         rules = [it for it in rules if model in (None, it.kind.model)]
         self.network.has_shown_draws |= any(it.is_random and it.count != it.expected for it in rules)
         return int(listed) + sum(it.count for it in rules)
@@ -293,7 +301,7 @@ class Kernel:
         if self._owner != os.getpid():
             # The script has forked, and the processes are its parent's.
             self._idle, self._owner = None, os.getpid()
-        store, self.segments = segments.place_of(self.folder, self.segments), self.segments + 1
+        store = self.folder.next_store()
         return Runner(network, self.recorders, Ranks(network.dt, store, self._run_options(), self._idle))
 
     def _run_options(self) -> dict[str, Any]:

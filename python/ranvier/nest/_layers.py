@@ -97,6 +97,8 @@ def SelectNodesByMask(layer: NodeCollection, anchor: Any, mask_obj: Mask) -> Nod
     (geometry, positions), mask_obj = layer._geometry(), mask_of(mask_obj)
     _difference_checks.check_look_up(geometry, layer._ids)
     offsets = mask_obj.offsets(np.asarray(anchor), positions, geometry)
+    if mask_obj.has_turned_box:
+        Difference.TURNED_BOX.report()
     if mask_obj.has_on_its_edge(offsets) and not mask_obj.is_exact_between(geometry):
         Difference.MASK_EDGE.report()
     return layer[mask_obj.inside(offsets)]

@@ -37,12 +37,16 @@ class Network:
     Attributes:
         step: How many steps have been simulated.
         prepared_at: The step of the last `Prepare`, with which each `Simulate` begins.
+        threads: NEST's number of them at that time, which decides the order of a recorder's events.
+        run_starts: The step at which each `Run` has begun.
+        connects: By synapse model, how many calls of `Connect` have joined neurons.
+        sorted_connects: The same at the time when NEST last sorted its connections. Each sort has its own.
         simulated_nodes: How many nodes there were in the last run.
         has_run: Whether the ranks have been given the network.
         changed_nodes: By block and property, the indices of the nodes that were set since they last heard.
         changed_weights: The same for rows of the table.
         are_kinds_changed: The same for the parameters of any synapses.
-        has_shown_draws: Whether the script has read synapses of a rule that another seed would change.
+        has_shown_draws: Whether the script has read synapses or results that another seed may change.
         may_follow_draws: Whether it has set any value since, which it may have worked out from those.
         measured_synapses: How many have been drawn only to find their shortest and their longest delay.
         are_delays_estimated: Whether a rule's delays by distance were only sampled, since it is too large.
@@ -61,6 +65,8 @@ class Network:
         self.catalog, self.nodes, self.table, self.rules = Catalog(), Nodes(), Table(), list[Rule]()
         self.dt, self.tics_per_ms, self.step, self.has_run = 0.1, 1000.0, 0, False
         self.prepared_at = self.simulated_nodes = 0
+        self.threads, self.run_starts = 1, list[int]()
+        self.connects, self.sorted_connects = Counter[str](), Counter[str]()
         self.changed_nodes: defaultdict[Block, dict[str, list[Ints]]] = defaultdict(dict)
         self.changed_weights: list[Ints] = []
         self.are_kinds_changed = self.has_shown_draws = self.may_follow_draws = False
@@ -82,6 +88,11 @@ class Network:
         self._has_drawn = self.has_drawn
         self.rng_seed, self._drawn_since_seed = seed, b""
         _parameters.reseed(seed)
+
+    def note_sorted(self) -> None:
+        """Note that NEST would now sort the connections between neurons, if there are new ones."""
+        if self.connects != self.sorted_connects:
+            self.sorted_connects = self.connects.copy()
 
     def note_values(self) -> None:
         """Note that the script gives the model some."""
@@ -208,12 +219,12 @@ class Network:
 
     @contextmanager
     def connecting(self) -> Iterator[None]:
-        """Forget the delays and the layers that are noted within a block, if it fails."""
-        before = self._delays, dict(self.cached_layers)
+        """Forget the delays, the layers and the calls that are noted within a block, if it fails."""
+        before = self._delays, dict(self.cached_layers), self.connects.copy()
         try:
             yield
         except BaseException:
-            self._delays, self.cached_layers = before
+            self._delays, self.cached_layers, self.connects = before
             raise
 
     def note_delays(self, least: float, most: float) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 from ranvier import _native
 from ranvier._saving import own_links_only
 from ranvier.nest._arrays import Ints
+from ranvier.nest._catalog import Role
 from ranvier.nest._differences import warn
 from ranvier.nest._errors import NESTErrors, refuse
 from ranvier.nest._network import Network
@@ -45,6 +47,8 @@ class Output:
         self._places: list[Path] = []
         self._has_lines = False
         self._pieces: list[tuple[NDArray[Any], ...]] = []
+        # The senders and the steps of spikes that have yet to be put into NEST's order.
+        self._held: list[tuple[NDArray[Any], ...]] = []
 
     @property
     def device(self) -> dict[str, Any]:
@@ -105,6 +109,29 @@ class Output:
         if not (is_active := (start < steps) & (steps <= stop)).all():
             events = tuple(it[is_active] for it in events)
         self.count += len(events[0])
+        if self._block.model.role == Role.SPIKE_RECORDER:
+            self._held.append(events)
+        else:
+            self._put(*events)
+
+    def release(self, through: int) -> None:
+        """Put out the spikes through a step, which ends a slice of `min_delay` or a `Run`.
+
+        NEST takes one node after the other through each such stretch, and records its spikes at once.
+        """
+        if not self._held:
+            return
+        network, (senders, steps) = self._network, map(np.concatenate, zip(*self._held, strict=True))
+        is_due = steps <= through
+        self._held = [] if is_due.all() else [(senders[~is_due], steps[~is_due])]
+        senders, steps = senders[is_due], steps[is_due]
+        starts = network.run_starts[max(bisect_left(network.run_starts, steps.min(initial=through)) - 1, 0) :]
+        stretches = (steps - 1) // network.delay_extremes[0] + np.searchsorted(starts, steps)
+        order = np.lexsort((steps, senders, stretches))
+        self._put(senders[order], steps[order])
+
+    def _put(self, *events: NDArray[Any]) -> None:
+        device = self.device
         if device["record_to"] == "memory":
             self._pieces.append(events)
         elif device["record_to"]:
@@ -113,19 +140,31 @@ class Output:
 
     def clear(self) -> None:
         """Forget the events in memory, and count from 0."""
-        self.count, self._pieces = 0, []
+        self.count, self._pieces, self._held = 0, [], []
 
     def events(self) -> dict[str, NDArray[Any]]:
         """Return those in memory."""
         nothing = np.empty(0, np.int64), np.empty(0, np.int64), *(np.empty(0) for _ in self.columns)
         if len(self._pieces) > 1:
             self._pieces = [tuple(map(np.concatenate, zip(*self._pieces, strict=True)))]
-        senders, steps, *values = (it.copy() for it in (self._pieces or [nothing])[0])
+        events = (self._pieces or [nothing])[0]
+        # NEST gives those of one thread after the other.
+        order = (
+            np.argsort(self._threads_of(events), kind="stable") if self._network.threads > 1 else slice(None)
+        )
+        senders, steps, *values = (np.array(it[order]) for it in events)
         times: dict[str, NDArray[Any]] = {"times": steps, "offsets": np.zeros(len(steps))}
         if not self.device["time_in_steps"]:
             times = {"times": self._network.nests_ms(steps)}
         return dict(
             sorted({"senders": senders, **times, **dict(zip(self.columns, values, strict=True))}.items())
+        )
+
+    def _threads_of(self, events: tuple[NDArray[Any], ...]) -> Ints:
+        """Return the thread on which NEST records each event: that of its neuron, or else of the recorder."""
+        nodes = events[3] if self._block.model.role == Role.WEIGHT_RECORDER else events[0]
+        return np.asarray(
+            np.where(self._network.nodes.are_devices(nodes), self._node, nodes) % self._network.threads
         )
 
     def _write(self, device: dict[str, Any], senders: Ints, steps: Ints, *values: NDArray[Any]) -> None:
@@ -136,9 +175,10 @@ class Output:
         ]
         if device["record_to"] == "screen":
             return print(_native.event_lines(senders, columns, 1)[0].decode(), end="")
-        for path, text in zip(
-            self._places, _native.event_lines(senders, columns, len(self.paths)), strict=True
-        ):
+        threads = self._threads_of((senders, steps, *values))
+        for thread, path in enumerate(self._places):
+            at = threads == thread
+            [text] = _native.event_lines(senders[at], [(it[at], decimals) for it, decimals in columns], 1)
             with open(path, "ab", opener=own_links_only) as file:
                 file.write(text)
         self._has_lines = True

@@ -25,6 +25,9 @@ ARGUMENTS = {
 }
 """The key that each rule needs."""
 
+# The partners of a few nodes tell about how many synapses a spatial rule has, and their delays.
+_SAMPLED_NODES, _SAMPLED_PAIRS = 8, 20_000
+
 _FLAGS = {
     "allow_autapses": True,
     "allow_multapses": True,
@@ -116,6 +119,13 @@ def draw(spec: ConnSpec, pre: End, post: End) -> tuple[Ints, Ints]:
     chosen = [_partners(spec, pre, post, it) for it in choosers.tolist()]
     own, partners = choosers.repeat(list(map(len, chosen))), np.concatenate(chosen)
     return (partners, own) if spec.is_around_target else (own, partners)
+
+
+def some_choosers(spec: ConnSpec, pre: End, post: End) -> list[int]:
+    """Return the places of a few of the nodes that choose their partners."""
+    choosers, pool = (len(it.ids) for it in ((post, pre) if spec.is_around_target else (pre, post)))
+    count = min(choosers, _SAMPLED_NODES, 1 + _SAMPLED_PAIRS // pool)
+    return list(np.linspace(0, choosers - 1, count, dtype=int).tolist())
 
 
 def masked_offsets(spec: ConnSpec, pre: End, post: End, chooser: int) -> Floats:

@@ -128,6 +128,7 @@ def _get(block: Block, indices: Ints, name: str) -> list[Any]:
         if name in model.variables and kernel.runner:
             with kernel.running() as runner:
                 runner.read_variable(block, name)
+            kernel.network.has_shown_draws = True
         values = (
             block.each[name][indices].tolist() if name in block.each else [block.values[name]] * len(indices)
         )
@@ -165,6 +166,7 @@ def _output(node: int) -> Output:
     if kernel.runner:
         with kernel.running() as runner:
             runner.update_recorder(node)
+        kernel.network.has_shown_draws = True
     return kernel.recorders[node]
 
 

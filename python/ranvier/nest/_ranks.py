@@ -309,6 +309,13 @@ class Ranks:
         self._scout = segments.begin(model.copy(), None, options, self._scout)
         return self._scout
 
+    def finish(self) -> Simulation | None:
+        """End the segment, and return the simulation whose processes the next one can take over."""
+        self.dismiss_copies()
+        if self.simulation and self._store:
+            segments.finish(self.simulation)
+        return self.simulation
+
     def dismiss_copies(self) -> None:
         """End the processes that have looked ahead or back, if there are any."""
         scout, self._scout, self.is_looking_ahead = self._scout, None, False

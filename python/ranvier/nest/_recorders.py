@@ -158,6 +158,9 @@ class Recorders:
                 tap.take_spikes(senders, steps)
         if self.writers:
             self.deal_out()
+        length = self._network.delay_extremes[0]
+        for node in self.writers if len(steps) else ():
+            self[node].release((int(steps.max()) - 1) // length * length)
 
     def take_events(self, rows: Ints, senders: Ints, steps: Ints) -> None:
         """Send each spike along its row of the table, to a recorder."""
@@ -195,7 +198,8 @@ class Recorders:
     def catch_up(self, node: int, placement: Placement, results: Callable[[], Run]) -> None:
         """Give a recorder all events that it would have in NEST by now."""
         if not (meter := self._meters.get(node)):
-            return self.deal_out()
+            self.deal_out()
+            return self[node].release(self._network.step)
         network, (interval, offset), names = self._network, self._grid(node), self[node].columns
         first = offset + max((meter.taken - offset) // interval + 1, 0) * interval
         if not (len(steps := np.arange(first, network.delivered + 1, interval)) and names):

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
 from statistics import NormalDist
 from typing import Any
 
@@ -13,8 +12,7 @@ from ranvier import _native
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._tree import Tree, given, to_json
 from ranvier.errors import ModelError
-from ranvier.nest import _coupling, _pairs
-from ranvier.nest._arrays import Floats
+from ranvier.nest import _coupling, _masks, _pairs
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._differences import Difference
 from ranvier.nest._errors import refuse
@@ -26,12 +24,12 @@ from ranvier.nest._parameters import Parameter, Sites, evaluate
 from ranvier.nest._syn_spec import SynSpec, law_for_ranks
 from ranvier.nest._synapses import MOST_LISTED, Kind, Rule
 
-# To get NEST's very synapses, up to so many pairs are held against a mask one by one.
-_MOST_PAIRS_TRIED = 100_000_000
 # Up to so many synapses of a network's rules are drawn to find `min_delay` and `max_delay`.
 _MOST_MEASURED = 4_000_000
-# The offsets of about so many pairs are searched for one on the edge of a mask.
-_PAIRS_SEARCHED = 1_000_000
+
+
+class NoSynapses(Exception):
+    """A rule joins no pair. As in NEST, its delay then does not count for `min_delay`."""
 
 
 def add_rules(
@@ -49,10 +47,10 @@ def add_rules(
     if not all(are_neurons) or any(it.block.model.role != Role.NEURON for it in post):
         raise ModelError("an end has devices or the targets are parrots")
     keys, rules = _rule_keys(spec, *ends), []
-    has_fixed_pairs = _has_fixed_pairs(spec, expected, sample)
-    if has_fixed_pairs and any(_is_formula(it.values["weight"]) for it in synapses):
+    is_fixed = has_fixed_pairs(spec, *ends, expected, sample)
+    if is_fixed and any(_is_formula(it.values["weight"]) for it in synapses):
         # The ranks round such weights, and a script without randomness is to give NEST's very numbers.
-        if expected <= _MOST_MEASURED and len(ends[0].ids) * len(ends[1].ids) <= _MOST_PAIRS_TRIED:
+        if expected <= _MOST_MEASURED and len(ends[0].ids) * len(ends[1].ids) <= _masks.MOST_PAIRS_TRIED:
             raise ModelError("the weights follow a formula")
         Difference.ROUNDED_WEIGHTS.report()
     drawn = [{name: it for name, it in one.values.items() if isinstance(it, Parameter)} for one in synapses]
@@ -89,11 +87,20 @@ def add_rules(
         rule.twin = _twin_of(network, rule)
         rule.shortest = min(it for it, _ in _native.delay_steps(to_json(rule.alone(is_for_check=True))))
         rule.check_weights()
+        if not (expected or rule.count):
+            raise NoSynapses
         if isinstance(own["delay"], str) and network.measured_synapses + expected <= _MOST_MEASURED:
-            _check_half_steps(network, rule, synapse.values["delay"], spec, *ends)
+            if _has_half_steps(network, rule, synapse.values["delay"], spec, *ends):
+                raise ModelError("delays lie halfway between two steps")
         elif isinstance(own["delay"], str):
+            # Among random pairs, only what a sample shows can change a statistic.
             sampled = evaluate(synapse.values["delay"], sample)
-            if (network.nearest_steps(sampled) != network.nearest_steps(sampled * (1 + 1e-12))).any():
+            is_found = (network.nearest_steps(sampled) != network.nearest_steps(sampled * (1 + 1e-12))).any()
+            if not is_found and is_fixed and has_given_positions(*ends):
+                is_found = expected > _masks.MOST_PAIRS_TRIED or _has_half_steps(
+                    network, rule, synapse.values["delay"], spec, *ends
+                )
+            if is_found:
                 Difference.HALF_STEPS.report()
         rules.append(rule)
     for rule, synapse in zip(rules, synapses, strict=True):
@@ -105,18 +112,30 @@ def add_rules(
             else _likely_extremes(rule.keys["delay"], max(expected, 2))
         )
         steps = np.maximum(network.nearest_steps(np.asarray(typical)), 1)
-        _note_delays(network, rule, steps, is_by_distance, is_fixed=has_fixed_pairs and _is_formula(delay))
+        _note_delays(network, rule, steps, is_by_distance, is_fixed=is_fixed and _is_formula(delay))
     network.rules += rules
 
 
-def _has_fixed_pairs(spec: ConnSpec, expected: float, sample: Sites) -> bool:
+def has_fixed_pairs(spec: ConnSpec, pre: End, post: End, expected: float, sample: Sites) -> bool:
     """Tell whether a rule that the ranks can draw may leave none of its pairs to chance."""
+    if spec.rule in ("fixed_indegree", "fixed_outdegree") and pre.layer:
+        found = (_pairs.candidates(spec, pre, post, it) for it in _pairs.some_choosers(spec, pre, post))
+        counts = {np.count_nonzero(np.broadcast_to(1 if p is None else p, it.shape) > 0) for it, p in found}
+        return not isinstance(spec.argument, Parameter) and counts <= {
+            1,
+            1 if spec.allow_multapses else spec.argument,
+        }
     if spec.rule != "pairwise_bernoulli":
         return spec.rule == "all_to_all"
     if not isinstance(spec.argument, Parameter):
         return bool(spec.argument >= 1)
     # If the sampled nodes have no partners at all, the others may still have certain ones.
     return bool(np.all(evaluate(spec.argument, sample) >= 1)) if sample.size else not expected
+
+
+def has_given_positions(*ends: End) -> bool:
+    """Tell whether NEST has the very same positions, since they do not come from its generator."""
+    return all(it.layer and not it.layer.is_drawn for it in ends)
 
 
 def _is_formula(value: Any) -> bool:
@@ -135,14 +154,15 @@ def _twin_of(network: Network, rule: Rule) -> Rule | None:
     return None
 
 
-def _check_half_steps(
+def _has_half_steps(
     network: Network, rule: Rule, delay: Parameter, spec: ConnSpec, pre: End, post: End
-) -> None:
+) -> bool:
     """The ranks round all delays up that lie halfway between two steps, and NEST only some."""
     for source, target, steps, _ in rule.pieces(None, None):
         sites = _pairs.sites(spec, pre, post, pre.ids.searchsorted(source), post.ids.searchsorted(target))
         if (network.nearest_steps(evaluate(delay, sites)) != steps).any():
-            raise ModelError("delays lie halfway between two steps")
+            return True
+    return False
 
 
 def _note_delays(network: Network, rule: Rule, typical: Any, is_by_distance: bool, *, is_fixed: bool) -> None:
@@ -182,49 +202,11 @@ def _rule_keys(spec: ConnSpec, pre: End, post: End) -> Tree:
         allow_multapses=None if spec.allow_multapses or not is_fixed else False,
     )
     if pre.layer and post.layer:
-        if len({tuple(it.extent) if it.wraps else () for it in (pre.layer, post.layer)}) > 1:
+        if not _masks.wrap_alike(pre, post):
             raise ModelError("the two layers wrap differently")
-        if spec.mask and not spec.mask.tree:
-            raise ModelError("the mask is made of several shapes")
-        if spec.is_oversized:
-            raise ModelError("the mask is wider than the layer")
         if spec.mask:
-            _check_edges(spec, pre, post)
-            keys["mask"] = _mirrored(spec.mask.tree) if spec.use_on_source else spec.mask.tree
+            keys["mask"] = _masks.native_mask(spec, pre, post)
     return keys
-
-
-def _check_edges(spec: ConnSpec, pre: End, post: End) -> None:
-    """The ranks take all nodes on a mask's edge, and NEST only those that rounding leaves inside."""
-    are_few = len(pre.ids) * len(post.ids) <= _MOST_PAIRS_TRIED
-    if are_few and any(map(spec.mask.loses_by_rounding, _sampled_offsets(spec, pre, post))):
-        raise ModelError("nodes lie on the edge of the mask")
-
-
-def warn_of_edges(spec: ConnSpec, pre: End, post: End) -> None:
-    """NEST's arithmetic does not give all its synapses, since its quadtree loses more nodes on an edge."""
-    assert pre.layer
-    assert post.layer
-    if not spec.mask.is_exact_between(pre.layer, post.layer):
-        offsets = _sampled_offsets(spec, pre, post, least_pairs=_PAIRS_SEARCHED)
-        if any(map(spec.mask.has_on_its_edge, offsets)):
-            Difference.MASK_EDGE.report()
-
-
-def _sampled_offsets(spec: ConnSpec, pre: End, post: End, least_pairs: int = 0) -> Iterator[Floats]:
-    """Yield for some of the nodes that have the mask around them their offsets to all at the other end."""
-    choosers, pool = (len(it.ids) for it in ((post, pre) if spec.is_around_target else (pre, post)))
-    are_grids = all(it.layer and it.layer.shape is not None for it in (pre, post))
-    count = max(37 if are_grids else 3, least_pairs // pool)
-    for chooser in np.linspace(0, choosers - 1, min(count, choosers), dtype=int):
-        yield _pairs.masked_offsets(spec, pre, post, chooser)
-
-
-def _mirrored(shape: Tree) -> Tree:
-    """Return the mask around a source that joins the same pairs as this one around a target."""
-    [(name, keys)] = shape.items()
-    opposites = {"anchor": "anchor", "lower_left": "upper_right", "upper_right": "lower_left"}
-    return {name: keys | {key: np.negative(keys[it]).tolist() for key, it in opposites.items() if it in keys}}
 
 
 def _cut_tails(values: Tree, kind: Kind, dt: float, count: float) -> None:

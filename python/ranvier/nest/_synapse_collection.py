@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -42,6 +43,7 @@ class _Found:
     """The answer to one `GetConnections`, which all parts of that collection share.
 
     Attributes:
+        connects: The network's `sorted_connects` as of that call.
         learnt: By rule, the step of the last reading between these nodes, with its pairs and weights.
         connections: All of the answer.
         ties: Once they are needed, the `tied_runs` of those, and the length of each run.
@@ -51,6 +53,7 @@ class _Found:
     network: Network
     sources: Ints | None
     targets: Ints | None
+    connects: Counter[str]
     learnt: dict[Rule, tuple[int, Ints, Floats]] = field(default_factory=dict)
     connections: Any = None
     ties: tuple[Ints, Ints] | None = None
@@ -78,6 +81,8 @@ def find(
         rows = rows[
             ~(network.nodes.are_devices(table.source[rows]) & network.nodes.are_devices(table.target[rows]))
         ]
+    _difference_checks.check_listing(table.target[rows])
+    network.note_sorted()
     pieces = [_connections(table.source[rows], table.target[rows], rows, -1, 0, 0)]
     for number, rule in enumerate(network.rules):
         if rule.rows is None and fits(rule.kind) and rule.may_join(sources, targets):
@@ -86,7 +91,9 @@ def find(
             pieces.append(
                 _connections(source, target, repeats_before(pair_keys(source, target)), number, delay, weight)
             )
-    found = SynapseCollection(np.concatenate(pieces), _Found(network, sources, targets))
+    found = SynapseCollection(
+        np.concatenate(pieces), _Found(network, sources, targets, network.sorted_connects)
+    )
     found = found._sorted() if len(found) > 1 else found
     found._connections["place"], found._found.connections = np.arange(len(found)), found._connections
     return found
@@ -113,8 +120,11 @@ class SynapseCollection:
         """Return all properties, one, or a dictionary of some: a value for one connection, or else a list."""
         if not self and not output:
             return {} if keys is None else ()
+        self._check_is_up_to_date()
         names = self._names() if keys is None else [keys] if isinstance(keys, str) else keys
         columns = {it: self._column(it) for it in names}
+        if "weight" in columns and (network := self._network).has_run:
+            network.has_shown_draws |= any(learns(it.base) for it in network.table.kinds)
         if "source" in columns:
             self._found.note_sources_read()
         if any(_tells_apart(*it) for it in columns.items()):
@@ -142,6 +152,7 @@ class SynapseCollection:
             for name in dict.fromkeys(name for it in params for name in it):
                 places = [at for at, it in enumerate(params) if name in it]
                 changes.append((self[places], name, [params[at][name] for at in places]))
+        self._check_is_up_to_date()
         with self._network.connecting():
             checked = [(some, name, some._checked(name, it)) for some, name, it in changes]
         for some, name, values in checked:
@@ -386,6 +397,18 @@ class SynapseCollection:
             if _difference_checks.may_have_learnt_early(kind, name):
                 self[numbers == number]._check_nearest_neighbours(name)
         return values
+
+    def _check_is_up_to_date(self) -> None:
+        """NEST knows a connection between neurons by its place in a list, which each sort changes."""
+        network, then = self._found.network, self._found.connects
+        if network is not kernel.network or then is network.sorted_connects or not self:
+            return
+        ends = map(network.nodes.are_devices, (self._connections["source"], self._connections["target"]))
+        kinds = np.unique(self._kinds()[~np.logical_or(*ends)])
+        if any(
+            then[it] != network.sorted_connects[it] for it in (network.table.kinds[it].model for it in kinds)
+        ):
+            Difference.OLD_COLLECTION.report()
 
     def _note_shown(self) -> None:
         """Note that the script has seen which synapse is at which position."""

@@ -99,6 +99,7 @@ def get_runs() -> list[Run]:
     There is one `Run`, and a further one for each time that background sources came to be recorded,
     or that the script ran on after `end`.
     """
+    simulator.state.has_shown_draws = True
     return simulator.state.segment.runs
 
 

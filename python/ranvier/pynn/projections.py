@@ -318,7 +318,8 @@ class Projection(common.Projection):
     def shown(self, name: str) -> NDArray[Any]:
         """Return a `column` to the script."""
         values = self.column(name)
-        self.state.has_shown_draws |= self.wiring.has_listed_draws
+        has_learnt = self.state.step > 0 and self.synapse_type.learns
+        self.state.has_shown_draws |= self.wiring.has_listed_draws or has_learnt
         return values
 
     def _get_attributes_as_list(self, names: list[str]) -> list[tuple[float, ...]]:

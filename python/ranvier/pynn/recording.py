@@ -52,7 +52,7 @@ class Recorder(recording.Recorder):
     ) -> Any:
         """Return the recorded data as a block of Neo's, which shares nothing with what is kept here."""
         self._check_is_current()
-        population = self.population
+        population, simulator.state.has_shown_draws = self.population, True
         wanted = variables if variables == "all" else self._localize_variables(variables, locations)
         names = None if wanted == "all" else [it.name for it in wanted]
         ids = np.fromiter(population.all_cells if filter_ids is None else filter_ids, np.int64)
@@ -83,6 +83,7 @@ class Recorder(recording.Recorder):
     def count(self, *arguments: Any, **keywords: Any) -> Any:
         """Return the number of spikes of each cell."""
         self._check_is_current()
+        simulator.state.has_shown_draws = True
         return super().count(*arguments, **keywords)
 
     def _check_is_current(self) -> None:

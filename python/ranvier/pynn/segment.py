@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from itertools import pairwise
 from typing import Any, TypeAlias, TypeVar
 
@@ -40,13 +41,15 @@ class Segment:
     """Mostly one store. A run cannot gain neurons, so a network that does continues in a further one.
 
     Args:
-        store: The first, after which the others are named. Without it they are temporary.
+        store: Gives this process the first, after which the others are named. Without it they are temporary.
         options: Those of `ranvier.run`.
         earlier: The segment before, whose processes and synapses this one takes over.
     """
 
-    def __init__(self, store: str | None, options: dict[str, Any], earlier: Segment | None = None) -> None:
-        self._store, self._options = store, options
+    def __init__(
+        self, store: Callable[[], str | None], options: dict[str, Any], earlier: Segment | None = None
+    ) -> None:
+        self._find_store, self._options = store, options
         self._is_closed: bool = False
         self._process = os.getpid()
         self._built: Simulation | None = None
@@ -72,13 +75,24 @@ class Segment:
     def numbered(
         cls,
         number: int,
-        folder: str | os.PathLike[str] | None,
+        folder: segments.Folder,
         options: dict[str, Any],
         earlier: Segment | None,
     ) -> Segment:
         """Begin a script's segment, counting from 0. Each is another trial, and so has other noise."""
         trial = _trial(options.get("trial"), number)
-        return cls(segments.place_of(folder, number), {"progress": False, **options, "trial": trial}, earlier)
+        return cls(partial(folder.store, number), {"progress": False, **options, "trial": trial}, earlier)
+
+    @property
+    def _store(self) -> str | None:
+        return self._find_store()
+
+    def finish_earlier(self) -> None:
+        """End the run of the segment before, so that its store may be moved."""
+        built, self._built = self._built, None
+        if built and self._store:
+            segments.finish(built)
+        self._built = built
 
     @property
     def time(self) -> float:
@@ -203,7 +217,7 @@ class Segment:
         if len(added) > len(self._added):
             store = self._store and f"{self._store}-to-{self.time:.15g}ms"
             # Nothing is noted before that has succeeded, since a script may go on after Ctrl-C.
-            with_room = self._repeated_in(Segment(store, self._options), added)
+            with_room = self._repeated_in(Segment(lambda: store, self._options), added)
             self._added, self._with_room = added, with_room
 
     def retire_others(self) -> None:

@@ -14,10 +14,12 @@ from numpy.typing import NDArray
 from pyNN import common
 
 from ranvier._clock import Clock
+from ranvier._fronts.segments import Folder
 from ranvier._fronts.spelling import nearest_steps
 from ranvier._lists import Lists
 from ranvier._tree import Tree
 from ranvier.errors import UsageError
+from ranvier.launch import fixed
 from ranvier.model import Model
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
@@ -59,7 +61,7 @@ class State(common.control.BaseState):
     ) -> None:
         super().__init__()
         self.dt, self._delay_limits = dt, (min_delay, max_delay)
-        self.store, self.options = store, options or {}
+        self.folder, self.options = Folder(store), fixed(options or {})
         self.populations: list[Population] = []
         self.projections: list[Wiring] = []
         # For each stream of pairs, the first rule that has drawn from it.
@@ -69,7 +71,7 @@ class State(common.control.BaseState):
         self._delay_extremes: list[float] = []
         self.lists, self.files, self.streams = Lists(), Files(), Streams(self.seed)
         self.segment_counter, self._has_run = -1, False
-        # Whether the script has read synapses that another seed would change, and has given any value since.
+        # Whether the script has read synapses or results that follow the seed, and has given any value since.
         self.has_shown_draws = self._may_follow_draws = False
         self.reset()
 
@@ -162,11 +164,12 @@ class State(common.control.BaseState):
         self.step, self.running, self.is_edited = 0, False, True
         self.segment_counter += 1
         earlier = self.segment if self.segment_counter else None
-        self.segment = Segment.numbered(self.segment_counter, self.store, self.options, earlier)
+        self.segment = Segment.numbered(self.segment_counter, self.folder, self.options, earlier)
         for population in self.populations:
             population.rewind()
         for source in self.current_sources:
             source.rewind()
+        self.segment.finish_earlier()
 
     def change_structure(self, what: str) -> None:
         """Note a change that a run cannot make on its way."""

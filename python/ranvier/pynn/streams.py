@@ -24,7 +24,7 @@ class Streams:
     therefore all that counts. Any other generator stands for the simulator's own, which moves on at each use.
 
     Attributes:
-        has_served_script: Whether the simulator's own generator has given numbers that the model holds.
+        has_served_script: Whether any generator has given numbers that the model holds.
     """
 
     def __init__(self, seed: int) -> None:
@@ -55,9 +55,9 @@ class Streams:
 
         The simulator's own is replaced if it has no seed, or would repeat numbers that it has given.
         """
+        self.has_served_script = True
         if not isinstance(generator, NativeRNG | random.NativeRNG) and generator.seed != _DEFAULT_SEED:
             return generator
-        self.has_served_script = True
         is_seeded = isinstance(generator, NumpyRNG) and generator.seed is not None
         upcoming = deepcopy(generator).next() if is_seeded else None
         stream = self.next_of("script", upcoming)
