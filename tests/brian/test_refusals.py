@@ -78,6 +78,11 @@ CONNECTED = "; S.connect()"
             "P = SpikeGeneratorGroup(1, [0], [0]*ms); M = SpikeMonitor(P); run(0.1*ms); P.active = False",
             "repeat in every step",
         ),
+        (
+            "M = SpikeMonitor(G); H = NeuronGroup(4, 'n : integer (linked)', threshold='n > 0'); "
+            "H.n = linked_var(M, 'count')",
+            "reads a monitor",
+        ),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),
         ("set_device('ranvier', start_from='elsewhere')", "store and restore"),

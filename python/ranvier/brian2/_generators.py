@@ -6,18 +6,30 @@ from typing import Any
 
 import numpy as np
 
-from ranvier.brian2._populations import Population
+from ranvier.brian2._errors import refusal
+from ranvier.brian2._populations import Indices, Population
 from ranvier.brian2._schedule import Timeline
 
 
 class Generator:
-    """Gives a population the spikes that fall into a stretch of time, with any period unrolled."""
+    """Gives a population the spikes that fall into a stretch of time, with any period unrolled.
+
+    Attributes:
+        changed_arrays: Those that its code changes.
+        arrays: Those, and the ones that it reads.
+    """
 
     def __init__(self, group: Any, population: Population, timeline: Timeline) -> None:
         self._group, self._timeline = group, timeline
+        self.changed_arrays = [group.variables[it] for it in ("_spikespace", "_lastindex")]
+        read = ("neuron_index", "_timebins", "_period_bins")
+        self.arrays, self._taken = self.changed_arrays + [group.variables[it] for it in read], 0
         self._period, phase = timeline.schedule.period(group.clock), timeline.schedule.fire_phase
         self._first, end = (-(-it // self._period) for it in (timeline.first(phase), timeline.end))
         ticks, neurons = (self._array(it).astype(np.int64) for it in ("_timebins", "neuron_index"))
+        if (np.diff(ticks) < 0).any():
+            problem = "it was given more spikes during a run, and Brian works out their steps before a run"
+            raise refusal(group, problem, "call set_spikes between two runs")
         if cycle := int(self._array("_period_bins")[0]):
             beginnings = np.arange(self._first // cycle * cycle, end, cycle)
             ticks, neurons = np.add.outer(beginnings, ticks).ravel(), np.tile(neurons, len(beginnings))
@@ -28,11 +40,21 @@ class Generator:
         is_due = (ticks >= self._first) & (ticks < end)
         self._ticks, self._neurons = ticks[is_due], neurons[is_due]
         population.given_spikes.append((timeline.index(self._ticks * self._period, phase), self._neurons))
+        population.generator = self
+
+    def order_of(self, steps: Indices, neurons: Indices) -> Indices:
+        """Return the order of some of its spikes in Brian, which has those of one step by their times."""
+        size = len(self._group)
+        own = np.append(self._ticks * self._period * size + self._neurons, np.iinfo(np.int64).max)
+        by_key = np.argsort(own)
+        return np.lexsort([by_key[np.searchsorted(own, steps * size + neurons, sorter=by_key)], steps])
 
     def catch_up(self, taken: int) -> None:
         """Leave in the group what it would hold after so many steps of the engine."""
         last = (self._timeline.reached(taken, self._timeline.schedule.fire_phase) - 1) // self._period
-        if last >= self._first:
+        # The script may have changed the arrays since the last call for these steps.
+        is_new, self._taken = taken != self._taken, taken
+        if is_new and last >= self._first:
             fired = self._neurons[slice(*np.searchsorted(self._ticks, [last, last + 1]))]
             space, cycle = self._array("_spikespace"), self._array("_period_bins")[0]
             space[: len(fired)], space[-1] = fired, len(fired)

@@ -40,13 +40,23 @@ class Recorder:
         self._next = timeline.first(self._phase)
         own = (it for it in monitor.variables.values() if isinstance(it, ArrayVariable))
         self.arrays = [it for it in own if it.owner.name == monitor.name]
+        self._first_counts = {
+            it: it.get_value().copy() for it in self.arrays if it.name in ("N", "count") and not it.dynamic
+        }
 
-    def catch_up(self, records: Records, taken: int) -> None:
-        """Append what has happened up to the end of so many steps of the engine."""
+    def catch_up(self, records: Records, taken: int, before: int | None = None) -> None:
+        """Append what has happened in so many steps of the engine, perhaps only `before` one of Brian's."""
         end = self._timeline.reached(taken, self._phase)
+        end = end if before is None else min(end, before)
         if len(steps := ticks_between(self._next, end, self._period)):
             self._append(records, steps)
         self._next = end
+
+    def undo(self) -> None:
+        """Drop all that it has appended."""
+        self._monitor.resize(int(self._first_counts[self._monitor.variables["N"]][0]))
+        for array, values in self._first_counts.items():
+            array.get_value()[:] = values
 
     def _append(self, records: Records, steps: Indices) -> None:
         raise NotImplementedError
@@ -111,12 +121,15 @@ class EventRecorder(GroupRecorder):
         self._probes = population.probe(monitor, names, neurons) if names else {}
         self._flag = None if monitor.event == "spike" else population.probe_event(monitor, neurons)
         population.keeps_spikes |= not self._flag
+        self._source = population
 
     def _append(self, records: Records, steps: Indices) -> None:
         if self._flag:
             rows, neurons = np.nonzero(self._samples(records, self._flag, steps))
         else:
             fired, neurons = self._spikes(records, steps)
+            if self._source.generator:
+                neurons = neurons[self._source.generator.order_of(fired, neurons + self._start)]
             rows = (fired - steps[0]) // self._period
         columns: dict[str, Any] = {
             name: self._samples(records, it, steps)[rows, neurons] for name, it in self._probes.items()

@@ -51,7 +51,10 @@ def name_objects(objects: list[Any], *, is_kept: bool) -> dict[str, str]:
     A store that `is_kept` has to fit the next launch, and gets the lasting names. Any other gets Brian's.
     """
     gc.collect()
-    in_use = sorted((it for weak in BrianObject.__instances__() if (it := weak()) is not None), key=age_of)
+    # An object whose arguments were refused has no name.
+    in_use = sorted(
+        (it for weak in BrianObject.__instances__() if hasattr(it := weak(), "_name")), key=age_of
+    )
     taken = {it.name for it in in_use if not _is_numbered(it)}
     numbered: dict[str, str] = {}
     lasting = {}

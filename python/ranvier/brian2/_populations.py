@@ -59,6 +59,7 @@ class Population:
         state: The engine's name for each of the group's arrays that it holds as a variable.
         fixed: The arrays whose present values are built into the model.
         given_spikes: Pairs of the engine's step indices and the neurons that have to fire then.
+        generator: What gives it its spikes, if it is a `SpikeGeneratorGroup`.
         links: The projections that bring it the values of other populations.
     """
 
@@ -73,6 +74,7 @@ class Population:
         self.given_spikes: list[tuple[Indices, Indices]] = []
         self.keeps_spikes, self._population_of = False, population_of
         self.links: list[Link] = []
+        self.generator: Any = None
         # The engine's variables that stand for none of Brian's, by what they are for.
         self._helpers: dict[object, Term] = {}
         self._params: dict[str, Any] = {}

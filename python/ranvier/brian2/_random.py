@@ -26,11 +26,12 @@ class RandomNumbers:
     """The generators of one process.
 
     Attributes:
+        seedings: How often a seed has been set.
         is_apart: Whether the device leaves NumPy's numbers alone, as the C++ mode does.
     """
 
     def __init__(self) -> None:
-        self.is_apart = False
+        self.is_apart, self.seedings = False, 0
         self._seed, self._programs = secrets.randbits(128), 0
         # Whether the present program of this process has set the seed, and has not only inherited it.
         self._is_seeded_here = False
@@ -40,7 +41,7 @@ class RandomNumbers:
     def seed(self, seed: int | None) -> None:
         """Do what Brian's `seed` does."""
         self._seed, self._state_apart = secrets.randbits(128) if seed is None else int(seed), None
-        self._is_seeded_here = True
+        self._is_seeded_here, self.seedings = True, self.seedings + 1
         if not self.is_apart:
             np.random.seed(seed)
         if is_starting():

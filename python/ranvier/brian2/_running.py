@@ -2,24 +2,30 @@
 
 from __future__ import annotations
 
+import contextlib
 import gc
+import signal
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Protocol
 
 from brian2 import Group, Network, second
 from brian2.core.network import TextReport
 
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._names import name_objects
+from ranvier.brian2._names import age_of, name_objects
 from ranvier.brian2._ordering import in_lasting_order
+from ranvier.brian2._random import NUMBERS
 from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
+from ranvier.brian2._state import State
 from ranvier.brian2._stores import Stores
 from ranvier.brian2._translation import Translation, check_objects
 from ranvier.brian2._wiring import Wiring
+from ranvier.errors import StoppedError
 from ranvier.simulation import Simulation
 
 # A run that reports its progress is taken in so many parts.
@@ -49,6 +55,12 @@ class Host(Protocol):
     def simulate(self, translation: Translation) -> Simulation:
         """Begin the simulation of a model."""
 
+    def get_random_state(self) -> Any:
+        """Return that of the random numbers."""
+
+    def set_random_state(self, state: Any) -> None:
+        """Bring that back."""
+
     def is_viewed(self, array: Any) -> bool:
         """Tell whether the script holds an array's memory, and so could use it without asking the device."""
 
@@ -67,6 +79,8 @@ class NetworkRun:
         self._report, self._report_period = _callback(report), float(report_period)
         self._start = network.t
         self._segment: Segment | None = None
+        self._state: State | None = None
+        self._is_interrupted = self._draws = False
         self._set_by_script: set[Any] = set()
         self._viewed: set[Any] = set()
         self.wall_s = 0.0
@@ -86,13 +100,18 @@ class NetworkRun:
         self._schedule = schedule = Schedule(objects, float(self._start), float(end_time), self._wiring_of)
         self._first, self._end = schedule.first, schedule.end
         self._position, self._began = Position(self._first, 0), time.monotonic()
+        self._shown_step, self._seedings = self._first, NUMBERS.seedings
         self._tell(0.0)
-        # While this is set, Brian turns Ctrl-C into a `stop`, which only a pause would notice.
-        Network._globally_running = bool(schedule.scripted)
         try:
-            is_stopped = self._take_steps()
+            with self._stopping_at_ctrl_c():
+                is_stopped = self._take_steps()
+        except BaseException as error:
+            self._is_interrupted |= isinstance(error, KeyboardInterrupt | SystemExit | StoppedError)
+            self._settle()
+            raise
         finally:
-            Network._globally_running, self._host.on_access = False, None
+            if self._is_interrupted and self._position.step < self._end:
+                self._host.stores.note_interruption(1e3 * self._position.step * schedule.dt)
         self._show_time(self._position.step)
         network.t_ = min(it.t_ for it in network._clocks) if is_stopped else float(end_time)
         self.wall_s = time.monotonic() - self._began
@@ -110,9 +129,11 @@ class NetworkRun:
     def catch_up(self) -> None:
         """Take the engine to this pause, and give the pathways' queues the spikes that are on their way."""
         on_access, self._host.on_access = self._host.on_access, None
-        if self._segment:
-            self._segment.keep_spikes_in_flight()
-        self._host.on_access = on_access
+        try:
+            if self._state:
+                self._state.take_spikes_in_flight()
+        finally:
+            self._host.on_access = on_access
 
     def _wiring_of(self, synapses: Any, schedule: Schedule) -> Wiring:
         return Wiring(synapses, self._host.rule_of(synapses), schedule)
@@ -134,76 +155,135 @@ class NetworkRun:
         return is_stopped
 
     def _go_to(self, position: Position) -> None:
-        segment, schedule = self._segment, self._schedule
+        schedule = self._schedule
         if position.phase == schedule.phases:
             position = Position(position.step + 1, 0)
         if position <= self._position:
             return
-        if segment:
-            lent, built_in = segment.take_back()
-            self._viewed = {it for it in lent if self._host.is_viewed(it)}
-            for array in (it for it in built_in if it.name == "delay" and it.constant):
-                problem = "its delays are changed during a run, which Brian would ignore until the next"
-                raise refusal(array.owner, problem, "change them between two runs")
-            if built_in:
-                self._set_by_script |= built_in
-                self._finish_segment()
+        if self._state:
+            self._take_changes(self._state)
         if not self._segment:
             self._begin_segment()
-        if self._segment:
-            # Many operations only look at the time in most steps. Still, the engine has to keep near it.
-            is_near = position.step // _MOST_STEPS_OWED == self._position.step // _MOST_STEPS_OWED
+        # Many operations only look at the time in most steps. Still, the engine has to keep near it.
+        is_near = position.step // _MOST_STEPS_OWED == self._position.step // _MOST_STEPS_OWED
+        self._position, self._shown_step = position, position.step
+        if self._segment and self._state:
+            self._state.expire()
             self._segment.go_to(position, is_lazy=bool(schedule.scripted) and is_near)
-        self._position = position
         if self._report and position.step < self._end and time.monotonic() > self._next_report:
-            self._tell((position.step - self._first) / (self._end - self._first))
+            if self._state and not schedule.scripted:
+                self._state.shown_step = position.step
+            with self._lending(None):
+                self._tell((position.step - self._first) / (self._end - self._first))
+
+    def _take_changes(self, state: State) -> None:
+        """Pass on what the script has changed, and finish the segment if that needs another model."""
+        lent, built_in = state.take_back()
+        self._viewed = {it for it in self._viewed | lent if self._host.is_viewed(it)}
+        for array in (it for it in built_in if it.name == "delay" and it.constant):
+            problem = "its delays are changed during a run, which Brian would ignore until the next"
+            self._undo_segment()
+            raise refusal(array.owner, problem, "change them between two runs")
+        self._set_by_script |= built_in
+        if built_in or (self._schedule.scripted and self._draws and self._seedings != NUMBERS.seedings):
+            self._finish_segment()
 
     def _begin_segment(self) -> None:
-        translation = Translation(
-            self._schedule, self._position, self._end, self._wiring_of, self._set_by_script
-        )
-        if translation.populations:
-            self._segment = Segment(
-                translation, self._host.simulate(translation), is_spread=self._host.is_spread
-            )
-        if self._segment and self._schedule.scripted:
+        host, schedule = self._host, self._schedule
+        self._first_random_state, self._seedings = host.get_random_state(), NUMBERS.seedings
+        translation = Translation(schedule, self._position, self._end, self._wiring_of, self._set_by_script)
+        if not translation.populations:
+            return
+        segment = Segment(translation, host.simulate(translation), is_spread=host.is_spread)
+        self._state = state = State(translation, segment)
+        self._segment, self._draws = segment, translation.draws
+        if schedule.scripted:
             # Brian's code objects for setting values hold arrays until they are collected.
             gc.collect()
-            self._viewed = {it for it in self._segment.arrays if self._host.is_viewed(it)}
+            self._viewed = {it for it in state.arrays if host.is_viewed(it)}
 
     def _finish_segment(self) -> None:
-        segment, self._segment = self._segment, None
-        if segment and not segment.has_failed:
-            segment.finish()
+        if self._segment and self._state:
+            try:
+                self._segment.commit()
+                self._state.take_all()
+            except BaseException:
+                self._undo_segment()
+                raise
+            self._segment = self._state = None
             self._host.stores.note_commit()
 
+    def _undo_segment(self) -> None:
+        if self._segment and self._state:
+            self._state.undo()
+            self._position = self._segment.timeline.begin
+            self._segment, self._state, self._shown_step = None, None, self._position.step
+
+    def _settle(self) -> None:
+        """After an exception, leave all state and the clocks at one moment.
+
+        That is the pause if the engine can get there. Without pauses it stands within a step of Brian, and
+        the run is undone. It then resumes from its store if the script calls it again.
+        """
+        try:
+            if self._segment and self._schedule.scripted and not self._segment.has_failed:
+                self._finish_segment()
+            elif self._segment:
+                self._undo_segment()
+                if self._is_interrupted and not self._schedule.scripted:
+                    self._host.set_random_state(self._first_random_state)
+                    self._host.stores.note_undoing()
+        finally:
+            self._show_time(self._shown_step)
+
     def _pause_for(self, scripted: Any) -> None:
-        host, segment = self._host, self._segment
+        self._shown_step = self._position.step - (scripted.phase == self._schedule.phases)
+        with self._lending(scripted):
+            scripted.run()
+
+    @contextlib.contextmanager
+    def _lending(self, borrower: Any) -> Iterator[None]:
+        """Give the script control, with each array brought up to date when it asks for that."""
+        host, state = self._host, self._state
 
         def lend(array: Any) -> None:
-            # The segment itself asks for arrays, too.
+            # The table itself asks for arrays, too.
             host.on_access = None
-            assert segment
+            assert state
             try:
-                segment.lend(array)
+                state.lend(array)
             finally:
                 host.on_access = lend
 
-        self._show_time(self._position.step - (scripted.phase == self._schedule.phases))
-        if segment:
-            for array in sorted(self._viewed, key=lambda it: (it.owner.name, it.name)):
-                segment.lend(array)
-            host.on_access = lend
+        self._show_time(self._shown_step)
         steps = [it.dt_ for it in self._schedule.clocks.values()]
         try:
-            scripted.run()
-            if steps != [it.dt_ for it in self._schedule.clocks.values()]:
-                raise refusal(scripted, "it changes dt during a run", "change it between two runs")
-        except Exception:
+            if state:
+                host.on_access = lend
+                for array in sorted(self._viewed, key=lambda it: (age_of(it.owner), it.name)):
+                    lend(array)
+            yield
+        finally:
             host.on_access = None
-            self._finish_segment()
-            raise
-        host.on_access = None
+        if steps != [it.dt_ for it in self._schedule.clocks.values()]:
+            raise refusal(borrower, "it changes dt during a run", "change it between two runs")
+
+    @contextlib.contextmanager
+    def _stopping_at_ctrl_c(self) -> Iterator[None]:
+        """Have Brian turn Ctrl-C into a `stop` if a pause would notice that, and take note of it."""
+        handler = signal.getsignal(signal.SIGINT)
+
+        def note(number: int, frame: Any) -> None:
+            self._is_interrupted = True
+            handler(number, frame)  # type: ignore[misc, operator]
+
+        with contextlib.ExitStack() as stack:
+            if self._schedule.scripted:
+                Network._globally_running = True
+                stack.callback(setattr, Network, "_globally_running", False)
+                if callable(handler) and threading.current_thread() is threading.main_thread():
+                    stack.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, note))
+            yield
 
     def _show_time(self, step: int) -> None:
         self._network.t_ = step * self._schedule.dt

@@ -22,9 +22,12 @@ class Stores:
     """
 
     def __init__(self) -> None:
-        self._counts, self._suffix = Counter[str](), ""
+        # By the folder.
+        self._counts, self._suffixes = Counter[str](), dict[str, str]()
+        self._folder: str | None = None
         self._last: str | None = None
-        self._replaces_others = False
+        self._last_run: object = None
+        self._last_suffix, self._replaces_others, self._is_undone = "", False, False
 
     def next(self, out: Any, model: Model, options: dict[str, Any], *, is_steered: bool) -> str | None:
         """Return the next store, and change the simulation's `options` as that needs.
@@ -35,14 +38,20 @@ class Stores:
             options: Those of the simulation.
             is_steered: Whether the script can give it input that the model does not have.
         """
-        self._last, self._replaces_others = None, False
-        if not out:
+        self._folder = folder = _command.location(out).rstrip("/") if out else None
+        run = folder, model._tree, options["trial"]
+        is_resumed, self._is_undone = self._is_undone and to_json(run) == to_json(self._last_run), False
+        if folder and is_resumed:
+            self._suffixes[folder] = self._last_suffix
+            return self._last
+        self._last, self._last_run, self._replaces_others = None, run, False
+        if not folder:
             return None
-        folder = _command.location(out).rstrip("/")
+        self._last_suffix = self._suffixes.get(folder, "")
         number = self._counts[folder]
         self._counts[folder] += 1
         if not (worker := worker_id()):
-            self._last = f"{segments.place_of(folder, number)}{self._suffix}"
+            self._last = f"{segments.place_of(folder, number)}{self._last_suffix}"
             self._replaces_others = bool(options.get("overwrite")) and not number
             return self._last
         key = [model._tree, options["trial"]]
@@ -60,7 +69,12 @@ class Stores:
 
     def note_interruption(self, time_ms: float) -> None:
         """Keep later segments from the places of those that follow when the script is not interrupted."""
-        self._suffix = f"-from-{time_ms:.12g}ms"
+        if self._folder:
+            self._suffixes[self._folder] = f"-from-{time_ms:.12g}ms"
+
+    def note_undoing(self) -> None:
+        """Give the last store out again if the script repeats that run, as a notebook's cell may."""
+        self._is_undone = True
 
     def refusal(self) -> DifferentRunError:
         """Return the error for a store with another run. The engine's would quote the translation."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any
 
-from brian2 import BrianObject, StateMonitor, Synapses
+from brian2 import BrianObject, EventMonitor, PopulationRateMonitor, StateMonitor, Synapses
 from brian2.synapses.synapses import SynapticPathway
 
 from ranvier.brian2._code import OWN, SOURCE, TARGET, Code, group_at, whole_group
@@ -104,8 +104,13 @@ def is_scripted(it: Any) -> bool:
     if not has_code(it):
         return type(it).run is not BrianObject.run
     code = it.codeobj
-    if code.template in ("stateupdate", "reset", "statemonitor", "summed_variable") and code.needs_numpy:
-        return True
+    owners = (code.variables[name].owner for name in code.read)
+    reads_monitor = any(isinstance(it, EventMonitor | PopulationRateMonitor | StateMonitor) for it in owners)
+    if code.template in ("stateupdate", "reset", "statemonitor", "summed_variable"):
+        if code.needs_numpy or reads_monitor:
+            return True
+    elif reads_monitor:
+        raise refusal(it, "it reads a monitor", "count the spikes in a variable, by the reset")
     is_of_synapses = code.template == "stateupdate" and isinstance(it.group, Synapses)
     return is_of_synapses and any(code.indices[name] != OWN for name in code.written)
 

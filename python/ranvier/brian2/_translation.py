@@ -104,7 +104,7 @@ class Translation:
         self.populations: dict[str, Population] = {}
         self.plastic: list[PlasticSynapses] = []
         self.recorders: list[Recorder] = []
-        self.generators: dict[Any, Generator] = {}
+        self.generators: list[Generator] = []
         self._projections: list[tuple[Any, StaticPathway | PlasticSynapses | Arrivals]] = []
         self._receptors: dict[str, Receptors] = {}
         self._add_synapses()
@@ -260,8 +260,7 @@ class Translation:
             case Kind.THRESHOLD:
                 self._population(task.host).test_threshold(task)
             case Kind.FIRING if task.codeobj.template == "spikegenerator":
-                generator = Generator(task.runner, self._population(task.host), self.timeline)
-                self.generators[task.variables["_spikespace"]] = generator
+                self.generators.append(Generator(task.runner, self._population(task.host), self.timeline))
             case Kind.FIRING if isinstance(task.host, Relay):
                 self._population(task.host).relay(task)
             case Kind.SUM if len(group := group_at(task.host, task.end)):
