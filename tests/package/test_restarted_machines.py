@@ -37,3 +37,23 @@ def test_the_store_in_which_machines_began_can_be_removed_after_a_reset(model: r
             rv.open("first")
         simulation.run(10)
         assert simulation.time == 20
+
+
+def test_a_machine_shows_that_it_may_write_each_new_store_and_keeps_running(model: rv.Model) -> None:
+    def keys_in(store: str) -> list[str]:
+        return [it.name for it in Path(store).glob(".ranvier-inputs-*/machine-*")]
+
+    with rv.Simulation(model, "first", launcher=["env"], address="127.0.0.1", progress=False) as simulation:
+        simulation.run(10)
+        simulation.reset("second")
+        simulation.advance(10)
+        assert keys_in("second") == keys_in("first") != []
+
+
+@pytest.mark.parametrize("killing", ["kill -9 $$", "sh -c 'kill -9 $$'; exit"])
+def test_a_machine_that_is_killed_before_it_has_called_is_started_again(
+    model: rv.Model, killing: str
+) -> None:
+    launcher = ["sh", "-c", f'test -e killed || {{ touch killed; {killing}; }}; exec "$@"', "launcher"]
+    with rv.Simulation(model, "store", launcher=launcher, address="127.0.0.1", progress=False) as simulation:
+        assert (simulation.run(10).committed, Path("killed").exists()) == (10, True)

@@ -4,6 +4,7 @@
 //! replies take the second connection, so they never wait for the thread that serves the store. A third only shows
 //! whether the controller's host can be reached.
 
+use std::ffi::OsString;
 use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
@@ -38,6 +39,8 @@ pub enum FromController {
     Command(Command),
     /// The answer to [`ToController::Back`].
     Welcome,
+    /// The script has turned to another store. Sign in in this folder, and say again that you are ready.
+    SignIn(OsString),
     /// Asks for a sign of life.
     Ping,
 }

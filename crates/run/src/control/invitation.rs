@@ -67,10 +67,19 @@ impl Invitation {
     /// controller that this machine may write there.
     pub fn sign_in_beside(&mut self, file: &Path) -> io::Result<()> {
         if self.machine_keys.is_none() {
-            let public = self.machine_keys.insert(KeyPair::generate()?).public();
-            File::create_new(file.with_file_name(Self::name_of_sign_in(&public)))?;
+            self.machine_keys = Some(KeyPair::generate()?);
+            self.sign_in(file.parent().unwrap_or(file))?;
         }
         Ok(())
+    }
+
+    /// Leaves word of this machine's keys in a `folder` of the script.
+    pub(crate) fn sign_in(&self, folder: &Path) -> io::Result<()> {
+        let keys = self.machine_keys.as_ref().expect("a machine has keys by then");
+        match File::create_new(folder.join(Self::name_of_sign_in(&keys.public()))) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The name of the empty file that [`sign_in_beside`](Self::sign_in_beside) makes.

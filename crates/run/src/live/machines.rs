@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ranvier_crypto::PublicKey;
 use ranvier_epoch::{Command, Interrupt, Joined, Reply, SteeringState};
 use ranvier_model::Step;
 use ranvier_store::{ExpectedRun, RunId};
@@ -33,6 +34,11 @@ pub trait Script {
 
     /// Whether what was last started is still running.
     fn are_machines_running(&mut self) -> Result<bool, ControlError>;
+
+    /// Whether that has ended by SIGKILL, which says nothing of how another start would go.
+    fn were_machines_killed(&mut self) -> Result<bool, ControlError> {
+        Ok(false)
+    }
 
     /// The last machine has left because it got a signal, and others are about to be started. An error prevents that.
     fn heed_stop(&mut self) -> Result<(), ControlError>;
@@ -99,6 +105,7 @@ struct Launch {
 
 struct Connection {
     sender: UnboundedSender<FromController>,
+    key: PublicKey,
     /// `None` for a connection that carries instructions.
     machine: Option<MachineState>,
 }
@@ -113,6 +120,8 @@ struct MachineState {
     /// The numbers of the last launch that it was given, and of the last that it has ended.
     given: u64,
     ended: u64,
+    /// That of the last launch for which it was asked to sign in.
+    asked_to_sign_in: u64,
     /// How long it has been awaited since its last word. Time passes for this only while the controller listens.
     silence: Duration,
     /// What it has last said of its protocol.
@@ -224,11 +233,13 @@ impl Machines {
     pub fn poll_joined(&mut self, mut join: impl FnMut(usize, Joined) -> bool) {
         while let Ok((id, event)) = self.port.inbox.try_recv() {
             match event {
-                ConnectionEvent::Opened(sender) => {
-                    self.connections.insert(id, Connection { sender, machine: None });
+                ConnectionEvent::Opened(sender, key) => {
+                    self.connections.insert(id, Connection { sender, key, machine: None });
+                    self.has_called = true;
                 }
                 ConnectionEvent::Message(ToController::Joined(number, joined))
-                    if number == self.number && self.is_launched() && join(id, joined) => {}
+                    if number == self.number && self.is_launched() && self.trusts(id) && join(id, joined) => {
+                }
                 // These would pile up for as long as the script does something else.
                 ConnectionEvent::Message(ToController::Standing(_)) => {}
                 other => self.put_off.push_back((id, other)),
@@ -238,7 +249,7 @@ impl Machines {
 
     /// A launch whose machines are all frozen is waited for, since they may only be paused.
     fn ping(&mut self) -> Option<News> {
-        for Connection { sender, machine } in self.connections.values_mut() {
+        for Connection { sender, machine, .. } in self.connections.values_mut() {
             if let Some(machine) = machine.as_mut().filter(|it| !it.is_frozen()) {
                 machine.silence += PING_EVERY;
                 sender.send(FromController::Ping).ok();
@@ -278,7 +289,8 @@ impl Machines {
                 if std::mem::take(&mut self.is_stopped) {
                     script.heed_stop()?;
                 }
-                let has_never_called = self.starts > 0 && !self.has_called;
+                let has_never_called =
+                    self.starts > 0 && !self.has_called && !script.were_machines_killed()?;
                 if has_never_called || self.starts >= MOST_STARTS {
                     (self.launch, self.starts) = (None, 0);
                     return Err(ControlError::MachinesGone);
@@ -303,8 +315,8 @@ impl Machines {
         script: &mut dyn Script,
     ) -> Result<Option<News>, ControlError> {
         let message = match event {
-            ConnectionEvent::Opened(sender) => {
-                self.connections.insert(id, Connection { sender, machine: None });
+            ConnectionEvent::Opened(sender, key) => {
+                self.connections.insert(id, Connection { sender, key, machine: None });
                 // Its first word may yet be damaged on its way.
                 self.has_called = true;
                 return Ok(None);
@@ -322,9 +334,23 @@ impl Machines {
             }
             ConnectionEvent::Message(message) => message,
         };
-        let (latest, is_launched) = (self.number, self.is_launched());
-        let machine = &mut self.connections.get_mut(&id).expect("it has been opened").machine;
+        let (latest, is_launched, is_trusted) = (self.number, self.is_launched(), self.trusts(id));
+        let Connection { machine, key, .. } = self.connections.get_mut(&id).expect("it has been opened");
         machine.iter_mut().for_each(|it| it.silence = Duration::ZERO);
+        match (&message, machine.as_mut()) {
+            _ if is_trusted => {}
+            (ToController::Ready { .. }, Some(it)) if it.asked_to_sign_in > 0 => {
+                self.port.admission.check_sign_in(*key)
+            }
+            (ToController::Ready { .. } | ToController::Back, _) => {}
+            // A signal may reach one of the script's own machines before its first launch in a new store.
+            (ToController::Stopped, Some(it)) if it.given > 0 => {}
+            (ToController::Ended(..), Some(it)) => {
+                it.ended = it.given;
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        }
         if let ToController::Reply(_) | ToController::Committed(..) | ToController::Ended(_, 0, _) = message {
             self.watch.note_progress();
         }
@@ -360,7 +386,6 @@ impl Machines {
                 }
             }
             ToController::Joined(number, joined) if number == latest && is_launched => {
-                self.see(joined.run.into());
                 return Ok(Some(News::Joined(id, joined)));
             }
             ToController::Committed(number, step) if number == latest && is_launched => {
@@ -409,7 +434,12 @@ impl Machines {
     /// Those that can work on the present launch as it stands.
     fn able_machines(&self) -> impl Iterator<Item = &MachineState> {
         let is_opened = self.launch.as_ref().is_some_and(|launch| launch.run.is_some());
-        self.machines().filter(move |machine| is_opened || !machine.is_guest)
+        let trusted = self.connections.values().filter(|it| self.port.admission.trusts(it.key));
+        trusted.filter_map(|it| it.machine.as_ref()).filter(move |machine| is_opened || !machine.is_guest)
+    }
+
+    fn trusts(&self, connection: usize) -> bool {
+        self.connections.get(&connection).is_some_and(|it| self.port.admission.trusts(it.key))
     }
 
     fn hand_out_launch(&mut self) {
@@ -419,11 +449,17 @@ impl Machines {
         let (number, Some(Launch { words, run, interrupt, .. })) = (self.number, &self.launch) else {
             return;
         };
-        for Connection { sender, machine } in self.connections.values_mut() {
-            if let Some(machine) = machine
-                .as_mut()
-                .filter(|it| it.is_ready && it.given < number && (run.is_some() || !it.is_guest))
-            {
+        for Connection { sender, key, machine } in self.connections.values_mut() {
+            let Some(machine) = machine.as_mut().filter(|it| it.is_ready && it.given < number) else {
+                continue;
+            };
+            if !self.port.admission.trusts(*key) {
+                // A guest serves only the store that it was started for.
+                if !machine.is_guest && machine.asked_to_sign_in < number {
+                    (machine.is_ready, machine.asked_to_sign_in) = (false, number);
+                    sender.send(FromController::SignIn(self.port.folder.clone().into())).ok();
+                }
+            } else if run.is_some() || !machine.is_guest {
                 (machine.is_ready, machine.given) = (false, number);
                 sender
                     .send(FromController::Launch(LaunchOrder {

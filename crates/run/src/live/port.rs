@@ -5,11 +5,11 @@ use std::io;
 use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use nix::sys::socket::{Shutdown, shutdown};
-use ranvier_crypto::KeyPair;
+use ranvier_crypto::{KeyPair, PublicKey};
 use ranvier_exchange::tcp::Doorkeeper;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -28,7 +28,8 @@ const MOST_PENDING: usize = 128;
 const RETRY: Duration = Duration::from_millis(10);
 
 pub enum ConnectionEvent {
-    Opened(UnboundedSender<FromController>),
+    /// By the owner of this key.
+    Opened(UnboundedSender<FromController>, PublicKey),
     Message(ToController),
     Closed,
 }
@@ -38,7 +39,9 @@ pub struct Port {
     pub invitation: Invitation,
     /// Each event comes after the number of its connection.
     pub inbox: UnboundedReceiver<(usize, ConnectionEvent)>,
-    admission: Admission,
+    pub admission: Admission,
+    /// Where machines sign in for the present run.
+    pub folder: PathBuf,
     /// For the machines whose invitation no reader of a store can get at.
     machine_keys: KeyPair,
     listener: net::TcpListener,
@@ -70,11 +73,10 @@ impl Port {
     async fn open(places: &[SocketAddr], ips: Vec<IpAddr>) -> io::Result<Self> {
         let listener = TcpListener::bind(places).await?.into_std()?;
         let _doorkeeper = Doorkeeper::beside(&listener)?;
-        let (keys, machine_keys, admission) =
-            (KeyPair::generate()?, KeyPair::generate()?, Admission::default());
+        let (keys, machine_keys) = (KeyPair::generate()?, KeyPair::generate()?);
         let mut invitation = Invitation::new(ips, listener.local_addr()?.port(), keys.public());
         invitation.machine_keys = Some(machine_keys.clone());
-        admission.admit(machine_keys.public());
+        let admission = Admission::new(machine_keys.public());
         let (events, inbox) = unbounded_channel();
         let accepting = tokio::spawn(accept(
             TcpListener::from_std(listener.try_clone()?)?,
@@ -82,17 +84,28 @@ impl Port {
             admission.clone(),
             events,
         ));
-        Ok(Self { invitation, inbox, admission, machine_keys, listener, accepting, _doorkeeper })
+        Ok(Self {
+            invitation,
+            inbox,
+            admission,
+            folder: PathBuf::new(),
+            machine_keys,
+            listener,
+            accepting,
+            _doorkeeper,
+        })
     }
 
-    /// Admits whoever may write the store of this run. If the folder for the invitation lies in that store,
+    /// Trusts only whoever may write the store of this run. If the folder for the invitation lies in that store,
     /// the invitation gets no keys, since a `chmod` could open it to readers.
-    pub fn turn_to(&mut self, AskedRun { store, options, .. }: &AskedRun) {
+    pub fn turn_to(&mut self, AskedRun { store, options, .. }: &AskedRun) -> io::Result<()> {
         let (location, folder) = (Path::new(&options.request.out), &options.folder);
+        self.admission.turn_to(store.clone(), std::fs::File::open(folder)?);
+        self.folder.clone_from(folder);
         let is_inside = |folder: &Path| location.canonicalize().is_ok_and(|store| folder.starts_with(store));
         let inside = folder.canonicalize().ok().filter(|folder| is_inside(folder));
         self.invitation.machine_keys = inside.is_none().then(|| self.machine_keys.clone());
-        self.admission.turn_to(store.clone(), inside);
+        Ok(())
     }
 }
 
@@ -122,13 +135,15 @@ async fn accept(
         let (keys, admission, events) = (keys.clone(), admission.clone(), events.clone());
         let eviction = pending.admit(caller.ip());
         tokio::spawn(async move {
+            let mut caller = None;
+            let admits = |machine| admission.admits(*caller.insert(machine));
             let answered = tokio::select! {
-                answered = EncryptedStream::answer(stream, &keys, |machine| admission.admits(machine)) => answered,
+                answered = EncryptedStream::answer(stream, &keys, admits) => answered,
                 _ = eviction => return,
             };
-            let Ok(stream) = answered else { return };
+            let (Ok(stream), Some(machine)) = (answered, caller) else { return };
             let (sender, queue) = unbounded_channel();
-            events.send((id, ConnectionEvent::Opened(sender))).ok();
+            events.send((id, ConnectionEvent::Opened(sender, machine))).ok();
             converse(stream, queue, |message| drop(events.send((id, ConnectionEvent::Message(message)))))
                 .await;
             events.send((id, ConnectionEvent::Closed)).ok();

@@ -94,6 +94,15 @@ impl Server {
             while let Some(message) = self.link.messages.recv().await {
                 match message {
                     Ok(FromController::Launch(order)) => return Ok(Some(order)),
+                    Ok(FromController::SignIn(folder)) if !self.is_guest => {
+                        self.invitation.sign_in(folder.as_ref()).map_err(|error| {
+                            io::Error::new(
+                                error.kind(),
+                                format!("cannot write in {}: {error}", folder.display()),
+                            )
+                        })?;
+                        self.link.sender.send(ToController::Ready { is_guest: false }).ok();
+                    }
                     Ok(_) => {}
                     Err(_) if has_called_again => return Ok(None),
                     Err(error) => return Err(error),
