@@ -24,6 +24,7 @@ from ranvier._assignments import Point
 from ranvier._backlog import Backlog, edit_and_note
 from ranvier._clock import Clock
 from ranvier._output import Output
+from ranvier._room import once_there_is_room
 from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import ModelError, RanvierError, RunawayError, StoppedError, StoreUnavailableError
@@ -147,8 +148,8 @@ class Session:
             self.close()
         machines = self._machines = self._machines or _Machines(to.launcher)
         if not self._controller:
-            machines.make_folder(to.store)
-        path = self.backlog.write_model(machines.folder)
+            machines.with_room(lambda: machines.make_folder(to.store))
+        path = machines.write_model(self.backlog)
         self.changes += 1
         if self._controller:
             self._controller.use_model(path)
@@ -304,6 +305,14 @@ class _Machines:
             self._files.close()
             self.folder = launch._inputs_folder(self._files, store if self.launcher else None)
 
+    def with_room(self, write: Callable[[], _Result]) -> _Result:
+        """Wait for as long as the folder lies in a store that is full."""
+        return once_there_is_room(write, is_in_store=bool(self.launcher))
+
+    def write_model(self, backlog: Backlog) -> str:
+        """Return the path of a file with the whole model."""
+        return self.with_room(lambda: backlog.write_model(self.folder))
+
     def begin(self, options: dict[str, Any], model: str, temporary: TemporaryStore | None) -> None:
         """Turn to a run, which keeps its `temporary` store."""
         if hasattr(self, "controller"):
@@ -315,7 +324,7 @@ class _Machines:
     def call(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call a method of the controller, and raise what the machines have said if it fails."""
         try:
-            return self._call(method, *arguments)
+            return self.with_room(lambda: self._call(method, *arguments))
         except StoppedError:
             self._has_heard_of_stop = True
             raise
@@ -340,7 +349,7 @@ class _Machines:
         # A model with which this run cannot go on is meant for another.
         with contextlib.suppress(ModelError):
             if self.backlog and not self.backlog.is_current:
-                self.controller.use_last_model(self.backlog.write_model(self.folder))
+                self.controller.use_last_model(self.write_model(self.backlog))
                 self.backlog.send_variables(self.controller)
 
     def finish_run(self) -> None:
@@ -419,6 +428,10 @@ class _Machines:
     def are_machines_running(self) -> bool:
         """Tell whether the command, or its launcher, is still there."""
         return bool(self._process and self._process.poll() is None)
+
+    def were_machines_killed(self) -> bool:
+        """Tell whether it has ended by SIGKILL. A launcher gives that as a shell does."""
+        return bool(self._process and self._process.returncode in (-signal.SIGKILL, 128 + signal.SIGKILL))
 
     def heed_stop(self) -> None:
         """Stop the script, since its last machine has left for a signal. Each stop is raised once."""

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -144,3 +145,71 @@ def test_a_large_model_saves_for_no_stretch_and_still_fails_just_where_one_ends(
             return simulation.run(2000).digest
 
     assert script(committed=1500) == script(committed=3000)
+
+
+def outcomes(store: str, calls: str, **options: Any) -> list[object]:
+    """What each call gives on a cell that is `wild` or `calm`, and the time after it."""
+    (model, cell), seen = cell_with(CALM), list[object]()
+    with rv.Simulation(model, store, **QUIET | options) as s:
+        for name, _, number in (it.partition(" ") for it in calls.split(", ")):
+            if not number:
+                cell.set(I_e={"wild": WILD, "calm": CALM - 3}[name])
+                continue
+            try:
+                result = getattr(s, name)(float(number))
+                seen.append((len(result if name == "advance" else result.spikes()), s.time))
+            except rv.RunawayError:
+                seen.append(("ran away", s.time))
+    return seen
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+@pytest.mark.parametrize(
+    ("calls", "failures"),
+    [
+        ("run 200, wild, run 200, calm, advance 200", [200]),
+        ("run 500, wild, run 700, calm, advance 100, run 50", [500]),
+        ("wild, run 300, run 300, calm, run 300", [0]),
+        ("wild, run 700, run 700, run 500, calm, run 300", [0, 0]),
+        ("wild, advance 500, advance 500, advance 10, run 10, calm, run 100", [0, 500, 500]),
+        ("wild, advance 700, run 300, run 300, calm, advance 100", [0, 0]),
+    ],
+)
+def test_a_script_that_answers_a_runaway_does_the_same_when_it_is_run_again(
+    calls: str, failures: list[float], overwrite: bool
+) -> None:
+    first: list[Any] = outcomes("store", calls, overwrite=overwrite)
+    assert [time for outcome, time in first if outcome == "ran away"] == failures
+    runs = set(Path("store/headers").iterdir())
+    assert outcomes("store", calls, overwrite=overwrite) == first
+    assert set(Path("store/headers").iterdir()) == runs
+
+
+@pytest.mark.parametrize("step", ["run", "advance"])
+def test_steps_of_an_earlier_process_give_way_if_the_call_goes_on_to_run_away(step: str) -> None:
+    outcomes("store", "run 100, wild, advance 200")
+    calls = f"run 100, wild, {step} 900, calm, {step} 100"
+    assert outcomes("store", calls) == outcomes("other", calls)
+
+
+@pytest.mark.parametrize(("calm_ms", "fails"), [(0, True), (290, False)])
+def test_the_end_of_a_run_is_judged_where_no_commit_ends(calm_ms: float, fails: bool) -> None:
+    def model() -> rv.Model:
+        model, cell = cell_with(0)
+        model.stimulate(cell, rv.Current(WILD, start=calm_ms))
+        return model
+
+    with rv.Simulation(model(), "store", **QUIET) as simulation:
+        simulation.advance(490)
+    for store in "store", "empty":
+        with pytest.raises(rv.RunawayError, match="ending at 300 ms") if fails else contextlib.nullcontext():
+            rv.Simulation(model(), store, **QUIET).run(300)
+
+
+def test_a_script_that_answers_by_raising_its_limit_hears_of_the_runaway_again() -> None:
+    for _ in range(2):
+        with rv.Simulation(model := cell_with(WILD)[0], "store", **QUIET) as simulation:
+            with pytest.raises(rv.RunawayError, match="ending at 500 ms"):
+                simulation.run(1000)
+            model.set("rate_limit", 1000)
+            assert simulation.run(2000).committed == 2000

@@ -139,6 +139,8 @@ pub struct Assignment {
     pub until: Step,
     /// The step that is committed. It is `start`, except in a handover.
     pub committed: Step,
+    /// See [`Joined::committed_in`](crate::Joined::committed_in).
+    pub committed_in: Option<u64>,
     /// The step through which the log has all output: that of the latest handover, or else `start`.
     pub carried: Step,
     /// Windows end at the multiples of this, and wherever the schedule says.

@@ -113,6 +113,69 @@ pub async fn check_rate_limit(
         .check_again(network, log)
 }
 
+/// Where a call of a script passes the rate limit.
+#[derive(Debug)]
+pub struct Runaway {
+    /// The end of the stretch, or of the call.
+    pub step: Step,
+    /// What the script is told.
+    pub error: Error,
+}
+
+/// The first verdict against some committed `steps` of a `log`, by the limit of this `network`. It is the one that a script's
+/// launch would give if it computed them, wherever the commits end.
+///
+/// With `counts_at_end`, the end of the steps is judged too, as that of a launch is. If no commit ends there and later spikes
+/// could decide, it is called for the spikes by population from the start of the commit to that end.
+pub async fn first_runaway<E: From<StoreError>>(
+    store: &Store,
+    log: &LogSummary,
+    network: &Network,
+    steps: Range<Step>,
+    mut counts_at_end: Option<impl AsyncFnOnce() -> Result<Vec<u64>, E>>,
+) -> Result<Option<Runaway>, E> {
+    let Some(limit_hz) = network.rate_limit_hz.filter(|_| !steps.is_empty()) else { return Ok(None) };
+    let commits = store.commits(log, steps.clone()).await?;
+    let Some(first) = commits.first() else { return Ok(None) };
+    let start = count_start(log, store.change_in_force(log, steps.start + 1).await?.as_ref());
+    let end = if counts_at_end.is_some() { steps.end } else { Step::MAX };
+    let limit = RateLimit::new(limit_hz, Verdicts::AtStretchEnds, start..end);
+    let mut limit = limit.with_commits_through(store, log, network, first).await?;
+    limit.recent.retain(|tally| tally.steps.start < first.start);
+    let (mut epoch, mut window) = (None, None);
+    for commit in &commits {
+        if epoch.replace(commit.epoch) != Some(commit.epoch) {
+            window = window_of(store, log, commit).await?;
+        }
+        limit.go_on_with(stretch_steps_of(network, commit, window), commit.start);
+        for mut tally in Tally::all_of(network, commit).into_iter().filter(|it| it.steps.start < steps.end) {
+            // Until the exact counts are known, those of the whole tally are a bound.
+            let is_cut = tally.steps.end > end;
+            tally.steps.end = tally.steps.end.min(end);
+            let step = tally.steps.end;
+            limit.push(network, tally);
+            if limit.window.is_none() || step <= steps.start || step > steps.end {
+                continue;
+            }
+            if let Some(counts) = counts_at_end.take_if(|_| is_cut && limit.check(network).is_err()) {
+                let earlier =
+                    commit.totals.counts.iter().zip(&commit.activity.counts).map(|(all, own)| all - own);
+                let totals = earlier.zip(counts().await?).map(|(earlier, count)| earlier + count);
+                limit.recent.last_mut().expect("it has just been pushed").after = totals.collect();
+            }
+            if let Err(error) = limit.check(network) {
+                return Ok(Some(Runaway { step, error }));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// The fixed length of the windows in the epoch of a `commit`.
+async fn window_of(store: &Store, log: &LogSummary, commit: &Commit) -> Result<Option<Step>, StoreError> {
+    Ok(store.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.window_steps))
+}
+
 /// The [`ModelChange::calmed_at`] of a change to this `network` at the last commit.
 ///
 /// A script says whether one of its calls has run away, since the commit need not be one that was judged. For any other
@@ -160,21 +223,29 @@ impl RateLimit {
 
     /// Takes in the commits that a check of the last one looks back on, without judging any.
     async fn with_last_commits(
-        mut self,
+        self,
         store: &Store,
         log: &LogSummary,
         network: &Network,
     ) -> Result<Self, StoreError> {
-        let window_of = async |commit: &Commit| {
-            Ok::<_, StoreError>(store.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.window_steps))
-        };
         let Some(last) = log.last_commit() else { return Ok(self) };
-        let (mut epoch, mut window) = (last.epoch, window_of(last).await?);
+        self.with_commits_through(store, log, network, last).await
+    }
+
+    /// The same for any commit as the `last`.
+    async fn with_commits_through(
+        mut self,
+        store: &Store,
+        log: &LogSummary,
+        network: &Network,
+        last: &Commit,
+    ) -> Result<Self, StoreError> {
+        let (mut epoch, mut window) = (last.epoch, window_of(store, log, last).await?);
         self.window = stretch_steps_of(network, last, window);
         let needed = self.interval(network, last.start + 1).start..last.end();
         for commit in store.commits(log, needed).await?.iter().rev() {
             if commit.epoch != epoch {
-                (epoch, window) = (commit.epoch, window_of(commit).await?);
+                (epoch, window) = (commit.epoch, window_of(store, log, commit).await?);
             }
             if self.window.is_none() || stretch_steps_of(network, commit, window) != self.window {
                 self.run.start = self.run.start.max(commit.end());

@@ -275,7 +275,9 @@ impl Controller {
                     }
                     outcome = interruption() => (false, outcome),
                 };
-                if outcome.is_err() && !is_refused {
+                if is_refused {
+                    controller.take_back_call();
+                } else if outcome.is_err() {
                     controller.abandon(&mut script).await?;
                 }
                 outcome
@@ -342,6 +344,10 @@ impl Script for PythonScript {
 
     fn are_machines_running(&mut self) -> std::result::Result<bool, ControlError> {
         self.ask(|script| script.call_method0("are_machines_running")?.extract())
+    }
+
+    fn were_machines_killed(&mut self) -> std::result::Result<bool, ControlError> {
+        self.ask(|script| script.call_method0("were_machines_killed")?.extract())
     }
 
     fn heed_stop(&mut self) -> std::result::Result<(), ControlError> {

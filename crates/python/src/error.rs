@@ -30,6 +30,9 @@ pyo3::create_exception!(
     "The machines have printed why. Its argument is their exit code, or `None` if they are gone without one."
 );
 
+/// `ENOSPC`
+const NO_SPACE: i32 = 28;
+
 pub type Result<T> = std::result::Result<T, PythonError>;
 
 /// Lets `?` turn the other crates' errors into Python's.
@@ -133,6 +136,12 @@ impl From<ControlError> for PythonError {
             ControlError::Different(_) | ControlError::Other(ranvier_run::Error::Run(_)) => Self(
                 raise::DifferentRunError::new_err(error.to_string().replace("--overwrite", "overwrite=True")),
             ),
+            // The script may wait for room, and needs the number for that.
+            ControlError::Other(ranvier_run::Error::Io(error))
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                Self(pyo3::exceptions::PyOSError::new_err((NO_SPACE, printable(&error))))
+            }
             ControlError::Other(error) => error.into(),
         }
     }

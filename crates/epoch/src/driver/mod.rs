@@ -78,11 +78,11 @@ pub async fn take_part(
     if !opened.as_ref().is_ok_and(|(opened, _)| opened.log.committed() < settings.until) {
         opening.withdraw().await;
     }
-    let (Opened { log, rate_limit, secret, is_tested, wave, warnings, past }, cost) = opened?;
+    let (Opened { log, rate_limit, secret, is_tested, wave, warnings, past, committed_in }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
     let keys = Keys::new(&host.seed_of_keys);
     let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat, keys);
-    known.opening_wave = wave;
+    (known.opening_wave, known.log.committed_in) = (wave, committed_in);
     known.log.meter.is_counting = cost.is_some() && !known.is_standalone();
     known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);
     if log.committed() >= settings.until {

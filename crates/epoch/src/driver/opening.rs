@@ -18,7 +18,7 @@ use super::forking::Forking;
 use crate::heartbeat::{Heartbeat, name_of, withdraw};
 use crate::intervals::Intervals;
 use crate::rate_limit::{RateLimit, calmed_at, check_rate_limit};
-use crate::{Error, Event, Experiment, Host, Settings};
+use crate::{Epoch, Error, Event, Experiment, Host, Settings};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
 const QUIET_OPENING: Duration = Duration::from_millis(250);
@@ -69,6 +69,8 @@ pub(super) struct Opened {
     pub warnings: Vec<String>,
     /// What the ranks have to know of the run's earlier models.
     pub past: RunPast,
+    /// The epoch that has made the last commit, if this machine's controller has steered it.
+    pub committed_in: Option<u64>,
 }
 
 impl<'a, S> Opening<'a, S> {
@@ -311,7 +313,16 @@ impl<'a, S> Opening<'a, S> {
                 return Err(error.into());
             }
             let (rate_limit, secret, past) = (None, host.secret, RunPast::default());
-            return Ok(Opened { log, rate_limit, secret, is_tested: false, wave: 0, warnings, past });
+            return Ok(Opened {
+                log,
+                rate_limit,
+                secret,
+                is_tested: false,
+                wave: 0,
+                warnings,
+                past,
+                committed_in: None,
+            });
         }
         let checks = async {
             let is_first = self.wave.get() == 0;
@@ -338,6 +349,7 @@ impl<'a, S> Opening<'a, S> {
         }
         let (past, wave) = (store.run_past(&log, log.model_since()).await?, self.wave.get());
         Ok(Opened {
+            committed_in: self.own_committing_epoch(&log).await?,
             log,
             rate_limit,
             secret,
@@ -346,6 +358,14 @@ impl<'a, S> Opening<'a, S> {
             warnings,
             past,
         })
+    }
+
+    async fn own_committing_epoch(&self, log: &LogSummary) -> Result<Option<u64>, StoreError> {
+        let Some((controller, commit)) = self.settings.controller.zip(log.last_commit()) else {
+            return Ok(None);
+        };
+        let epoch = self.store.epoch(log, commit.epoch).await?.as_ref().map(Epoch::of).transpose()?;
+        Ok(epoch.filter(|it| it.metadata.controller == Some(controller)).map(|it| it.number))
     }
 
     async fn test_store(&self, log: &LogSummary) -> Result<(), StoreError> {

@@ -14,6 +14,8 @@ pub(crate) struct LogView {
     /// How many records it has followed, those commits included.
     pub records: u64,
     pub committed: Step,
+    /// The epoch that has made the last commit, if this machine's controller has steered it.
+    pub committed_in: Option<u64>,
     /// The number of the latest epoch, or 0.
     pub latest_epoch: u64,
     /// That epoch's leader and plan.
@@ -36,6 +38,7 @@ impl LogView {
             summary: log.clone(),
             records: log.records(),
             committed: log.committed(),
+            committed_in: None,
             latest_epoch: 0,
             metadata: None,
             epoch: None,
@@ -63,7 +66,8 @@ impl LogView {
         if self.meter.is_counting {
             self.meter.add(commit, shares, cost, launched);
         }
-        (self.committed, self.takeovers_since_commit) = (commit.end(), 0);
+        (self.committed, self.committed_in, self.takeovers_since_commit) =
+            (commit.end(), Some(commit.epoch), 0);
         self.uncommitted_since = Instant::now();
     }
 

@@ -144,6 +144,7 @@ impl Membership {
             start,
             until,
             committed,
+            committed_in: known.log.committed_in,
             carried: epoch.carried.as_ref().map_or(start, |carried| carried.end),
             window,
             keep: epoch.keep.clone(),

@@ -28,6 +28,12 @@ pub struct Steering<M> {
     /// The last step that the instructions so far lead to.
     step: Step,
     committed: Step,
+    /// The step that was committed when it began. Its launch has compared the history up to there.
+    first_step: Step,
+    /// The first logged epoch that has joined since any steps were taken back.
+    first_epoch: Option<u64>,
+    /// The instructions that earlier epochs were given hold only through this step.
+    taken_back_to: Step,
     /// With the changes that were given before the committed step.
     model: M,
     /// All that an epoch from the committed step would have to be told. Only the last can want replies.
@@ -83,6 +89,9 @@ impl<M: EditedModel> Steering<M> {
         Self {
             step,
             committed: step,
+            first_step: step,
+            first_epoch: None,
+            taken_back_to: step,
             model,
             uncommitted,
             replies_asked_for: 0,
@@ -129,6 +138,7 @@ impl<M: EditedModel> Steering<M> {
             (taken.until, taken.input) = (step, None);
         }
         (self.step, self.machines, self.commands) = (step, Vec::new(), VecDeque::new());
+        (self.first_epoch, self.taken_back_to) = (None, step);
     }
 
     /// The replies to the last instruction, once all ranks of one epoch have given theirs.
@@ -156,21 +166,29 @@ impl<M: EditedModel> Steering<M> {
         self.commands.pop_front()
     }
 
-    /// Tells a `machine` all that its ranks need in a new epoch. Gives `false` if that starts where the instructions cannot
-    /// have led, so that somebody else must have been at the run.
+    /// Tells a `machine` all that its ranks need in a new epoch. Gives `false` if that starts after any step which these
+    /// instructions have not computed, as when somebody else has been at the run.
     #[must_use]
     pub fn handle_joined(&mut self, machine: usize, joined: Joined) -> bool {
-        let Joined { epoch, start, .. } = joined;
+        let Joined { run, epoch, start, .. } = joined;
+        if self.epoch.is_some_and(|latest| latest.run != run) {
+            // Only a run that begins where these instructions do can take the place of theirs.
+            if self.committed.max(start) > self.first_step {
+                return false;
+            }
+            (self.epoch, self.first_epoch) = (None, None);
+        }
         if self
             .epoch
             .is_some_and(|latest| latest.epoch > epoch || (latest.epoch == epoch && start < self.committed))
         {
             return true;
-        } else if !(self.committed..=self.step).contains(&start) {
+        } else if !self.has_led_to(joined) {
             return false;
         } else if self.epoch.is_none_or(|latest| latest.epoch < epoch) {
             (self.epoch, self.machines, self.replies) = (Some(joined), Vec::new(), Vec::new());
         }
+        self.first_epoch.get_or_insert(joined.logged_epoch);
         self.handle_commit(joined.committed);
         let (mut model, mut instructions) = (self.model.clone(), self.uncommitted.clone());
         skip_to(start, &mut model, &mut instructions);
@@ -186,6 +204,17 @@ impl<M: EditedModel> Steering<M> {
             }
         }
         true
+    }
+
+    /// Whether these instructions have computed all steps between the first and the start of an epoch. The last commit stands
+    /// for the earlier ones, since its epoch was given instructions only after this same check.
+    fn has_led_to(&self, Joined { start, committed, committed_in, .. }: Joined) -> bool {
+        let is_instructed = |epoch| self.first_epoch.is_some_and(|first| first <= epoch);
+        let is_own_commit =
+            committed_in.is_some_and(|it| is_instructed(it) || committed <= self.taken_back_to);
+        (self.committed..=self.step).contains(&start)
+            && (committed == self.first_step || is_own_commit)
+            && (start == committed || self.first_epoch.is_some())
     }
 
     /// Takes in one rank's reply. Those of earlier epochs and instructions are dropped.

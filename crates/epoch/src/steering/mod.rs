@@ -89,12 +89,16 @@ pub struct Reply {
 pub struct Joined {
     /// The run that it belongs to.
     pub run: RunId,
-    /// The epoch's number.
+    /// The number by which replies and commands name the epoch.
     pub epoch: u64,
+    /// Its number in the log. A machine adds to that for each launch, since its ranks outlast a run.
+    pub logged_epoch: u64,
     /// The step after which it computes.
     pub start: Step,
     /// The step that is committed. Whoever committed it may have been lost before it could say so.
     pub committed: Step,
+    /// The logged epoch that has made that commit, unless it was not one of this controller's.
+    pub committed_in: Option<u64>,
     /// How many ranks take steps in it, on all machines.
     pub working_ranks: usize,
     /// Whether this machine has some of them. Otherwise it only hands its neurons over.
@@ -106,12 +110,15 @@ pub struct Joined {
 impl Joined {
     /// For a whole machine's `assignment`. `None` unless that is steered.
     pub fn of(assignment: &Assignment) -> Option<Self> {
-        let Assignment { run, epoch, start, committed, until, ref working, ref ranks, .. } = *assignment;
+        let Assignment { run, epoch, start, committed, committed_in, until, ref working, ref ranks, .. } =
+            *assignment;
         (until == OPEN_END).then(|| Self {
             run,
             epoch,
+            logged_epoch: epoch,
             start,
             committed,
+            committed_in,
             working_ranks: working.iter().map(ExactSizeIterator::len).sum(),
             works: working.contains(ranks),
             saves_inputs: working.first() == Some(ranks),

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ranvier_model::{Editor, Model, Network, RunInputs, Step, TimeGrid};
-use ranvier_request::{Error as Refusal, Experiment, ModelSource, Origin, RunName, RunRequest};
+use ranvier_request::{
+    Error as Refusal, Experiment, ModelSource, Origin, RunName, RunRequest, is_same_place,
+};
 use ranvier_store::{Downloads, RunId, Store};
 use tempfile::TempPath;
 
@@ -121,6 +123,11 @@ impl AskedRun {
             let marked = mark_script(&store, run, self.mark).await;
             self.owes_mark = marked.is_err_and(|error| error.is_transient() || error.is_full());
         }
+    }
+
+    /// Whether the model names a list that only the run's own store has.
+    pub fn has_lists_from_its_store(&self) -> bool {
+        self.lists_in.as_ref().is_some_and(|it| is_same_place(it, &self.store))
     }
 
     pub fn ms(&self, step: Step) -> f64 {

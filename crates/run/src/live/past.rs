@@ -1,8 +1,9 @@
 //! What a store already has of a script that is run again.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use ranvier_epoch::Verdicts;
+use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
 use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, RunId, Store};
@@ -14,7 +15,7 @@ use crate::{Error, LayoutRequest, Replay};
 
 /// The committed steps of a run, for a script that goes through them in order.
 pub struct Past {
-    store: Store,
+    pub store: Store,
     pub history: IndexedLog,
     /// The inputs of one window, after its last step.
     window: Option<(Step, Vec<Input>)>,
@@ -49,9 +50,43 @@ pub async fn end_of_old_run(store: &Store, run: RunId, step: Step) -> Result<Opt
     Ok(Some(Replay::within(&LayoutRequest::default(), &store, &history, step, state).await?))
 }
 
+/// A replay at the start of the current run of `store`, if that run has no steps yet, and has the first state of an
+/// `experiment` but another model. A script that reads before it changes its model leaves such a run if it ends early.
+pub async fn start_of_changed_run(
+    store: &Store,
+    experiment: impl Future<Output = Result<Experiment, Error>>,
+    step: Step,
+) -> Result<Option<Replay>, Error> {
+    let Ok(Some(log)) = store.summary().await else { return Ok(None) };
+    if (log.header().start(), log.committed()) != (step, step) {
+        return Ok(None);
+    }
+    let experiment = experiment.await?;
+    if !experiment.has_first_state_of(store, &log).await?
+        || experiment.recognise(store, &log, Step::MAX).await.is_ok()
+    {
+        return Ok(None);
+    }
+    let store = store.of_run(log.run());
+    Ok(Some(Replay::open(&store, &*store.indexed_log().await?, step).await?))
+}
+
+/// Whether the run of `log` has what another `run` of its `store` has committed through `step`.
+async fn has_history_of(
+    store: &Store,
+    log: &LogSummary,
+    run: ExpectedRun,
+    step: Step,
+) -> Result<bool, Error> {
+    let other = store.of_run(run.id()).expecting(Some(run));
+    let others_log = other.existing_summary().await?;
+    let step = step.min(others_log.committed());
+    Ok(store.fingerprint(log, step).await? == other.fingerprint(&others_log, step).await?)
+}
+
 impl Past {
-    /// `None` unless the current run of `store` has committed steps after `step`, and is the script's `run`. A script that
-    /// has no run yet stands at its start, and takes any that has the seeds and the parent of its `experiment`.
+    /// `None` unless the current run of `store` has committed steps after `step`, and is the script's `run` or has the history
+    /// of that. A script that stands at its start takes any that has the seeds and the parent of its `experiment`.
     pub async fn after(
         store: &Store,
         run: Option<ExpectedRun>,
@@ -60,15 +95,20 @@ impl Past {
     ) -> Result<Option<Self>, Error> {
         // Whatever is wrong with the store is for a launch to say, which may also replace its run.
         let Ok(Some(log)) = store.summary().await else { return Ok(None) };
-        if log.committed() <= step || run.is_some_and(|run| run.id() != log.run()) {
+        if log.committed() <= step {
             return Ok(None);
         }
-        if run.is_none()
-            && !(log.header().start() == step && experiment.await?.has_first_state_of(store, &log).await?)
-        {
+        let own = run.filter(|run| run.id() == log.run());
+        let is_shared = match run {
+            _ if own.is_some() => true,
+            _ if log.header().start() == step => experiment.await?.has_first_state_of(store, &log).await?,
+            Some(run) => has_history_of(store, &log, run, step).await.unwrap_or(false),
+            None => false,
+        };
+        if !is_shared {
             return Ok(None);
         }
-        let store = store.of_run(log.run()).expecting(run.or(Some(log.run().into())));
+        let store = store.of_run(log.run()).expecting(own.or(Some(log.run().into())));
         let history = store.indexed_log().await?;
         Ok(Some(Self {
             store,
@@ -182,22 +222,29 @@ impl Past {
         Ok((end, Vec::new()))
     }
 
-    /// Fails as a launch of the `stage` with this `end` has failed, if the run ran away at the last commit that the two share
-    /// on the way to `until`.
-    pub async fn check_rate_limit(&mut self, stage: &Stage, until: Step, end: Step) -> Result<(), Error> {
-        let (reached, _) = self.agrees_through(stage, until).await?;
-        let Some(last) = self.history.last_window_through(reached).filter(|it| it.end > stage.step) else {
-            return Ok(());
+    /// The first verdict of the rate limit of a `network` against some of its `steps`. One at their end counts if that
+    /// `ends_launch`.
+    pub async fn first_runaway(
+        &self,
+        network: &Network,
+        steps: Range<Step>,
+        ends_launch: bool,
+    ) -> Result<Option<Runaway>, Error> {
+        let (Self { store, history, .. }, Range { start, end }) = (self, steps);
+        // A run of other numerics is returned as it is, and cannot be computed again for its counts.
+        let ends_launch =
+            ends_launch && (history.ends_window(end) || other_numerics(history.header()).is_none());
+        let stretch = network.rate_limit_steps();
+        let ends_window = history.last_window_through(end).is_some_and(|it| it.end > start);
+        if !(ends_launch || ends_window || start / stretch < end / stretch) {
+            return Ok(None);
+        }
+        let counts_at_end = async || {
+            let mut replay = Replay::open(store, history, store.nearest_state(history, end).await?).await?;
+            replay.skip_to(end).await?;
+            Ok(replay.counts_in_window().to_vec())
         };
-        let mut then = LogSummary::new(self.history.header().clone());
-        self.store.read_through(&mut then, last.record + 1).await?;
-        Ok(ranvier_epoch::check_rate_limit(&self.store, &then, stage.network(), end, Verdicts::AtStretchEnds)
-            .await?)
-    }
-
-    /// Whether the run's model was changed at this `step` because a call had run away.
-    pub fn was_calmed_at(&self, step: Step) -> bool {
-        self.history.changes().iter().any(|change| change.calmed_at == Some(step))
+        first_runaway(store, history, network, start..end, ends_launch.then_some(counts_at_end)).await
     }
 
     /// The first step from `start` on at which the run took on a whole model.

@@ -46,7 +46,7 @@ pub struct SteeredLaunch {
 /// Why a wait for the ranks has ended.
 pub enum Awaited<T> {
     Done(T),
-    /// The run has committed steps that this launch has not been told to take.
+    /// The store's current run has steps that this launch's instructions have not computed.
     Overtaken,
 }
 
@@ -120,6 +120,7 @@ impl SteeredLaunch {
                     if !self.steering.handle_joined(connection, joined) {
                         return Ok(Awaited::Overtaken);
                     }
+                    machines.see(joined.run.into());
                 }
                 News::Reply(reply) => self.steering.handle_reply(reply),
                 News::Committed(step) => self.steering.handle_commit(step),

@@ -161,9 +161,10 @@ impl Supervisor {
                     // Until the new ports are known, a command can only be meant for the processes that were lost.
                     _ if self.listeners.is_none() => {}
                     Command::Begin(assignment) => {
+                        let joined = Joined::of(assignment);
                         assignment.epoch += self.launch.setup.first_epoch();
                         assignment.schedule.epoch = assignment.epoch;
-                        if let Some(joined) = Joined::of(assignment) {
+                        if let Some(joined) = joined.map(|it| Joined { epoch: assignment.epoch, ..it }) {
                             self.is_steered = true;
                             self.tell_controller(ToController::Joined(launch, joined));
                         }

@@ -70,6 +70,7 @@ fn lone_heir() -> (Setup, Assignment) {
         start: 0,
         until: UNTIL,
         committed: 0,
+        committed_in: None,
         carried: CARRIED,
         window: None,
         keep: Default::default(),

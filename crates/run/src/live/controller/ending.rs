@@ -1,18 +1,18 @@
-//! How a script leaves its run, or a call that has failed.
+//! How a script leaves its run.
 
 use std::time::Duration;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Interrupt, close_open_run};
+use ranvier_epoch::close_open_run;
 use ranvier_request::RunRequest;
 use ranvier_store::{LastInputs, Store};
 
-use super::Controller;
+use super::{Controller, Course};
 use crate::live::{ControlError, Script};
 use crate::results::forget_scripts;
 
 /// How long machines that have been told to leave are waited for.
-const FAREWELL: Duration = Duration::from_secs(5);
+pub(super) const FAREWELL: Duration = Duration::from_secs(5);
 
 /// How a script has come to be done with its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -33,7 +33,8 @@ impl Controller {
         self.leave_launch(script).await?;
         self.machines.settle(script, FAREWELL).await?;
         // From here on, later steps in the store may be the work of others.
-        (self.course.has_followed, self.course.abandoned) = (false, None);
+        self.course.has_followed = false;
+        self.course.failed.expect_no_late_commit();
         self.keep_last_inputs(false, script).await?;
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             let store = self.asked.store.of_run(run);
@@ -54,7 +55,8 @@ impl Controller {
     /// Closes the run for a script that is done with it. As for a launch, a run that has gone further is another one, unless
     /// it has been asked for this end before.
     pub async fn finish(&mut self, end: ScriptEnd, script: &mut dyn Script) -> Result<(), ControlError> {
-        let is_shorter = self.course.has_followed && self.course.abandoned.is_none();
+        let Course { has_followed, past, failed, .. } = &self.course;
+        let is_shorter = *has_followed && !past.as_ref().is_some_and(|past| failed.has_left(past));
         self.close(script).await?;
         if is_shorter {
             self.cut_short(end, script).await?;
@@ -119,26 +121,5 @@ impl Controller {
                 Some(serde_json::from_str(&editor.model().to_json()).expect("a model's JSON is valid"));
         }
         Ok(store.keep_last_inputs(run, step, last, is_complete).await?)
-    }
-
-    /// Ends the launch after a call that has failed or was dropped. No step that an earlier call has taken is lost.
-    pub async fn abandon(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
-        self.machines.end_launch(Interrupt::Abort);
-        let course = &mut self.course;
-        let was_ahead = course.abandoned.is_some() || course.before_call.is_none() && course.past.is_none();
-        if let Some(stage) = course.before_call.take() {
-            (self.stage, course.steered, course.answers) = (stage, None, Vec::new());
-        }
-        course.steered.take_if(|launch| launch.steering.committed() > self.stage.step);
-        course.steered.iter_mut().for_each(|launch| launch.steering.take_back_to(self.stage.step));
-        (course.past, course.has_followed) = (None, false);
-        let settled = self.machines.settle(script, FAREWELL).await;
-        self.course.abandoned = self.machines.opened.filter(|_| was_ahead);
-        if let Some(run) = self.course.abandoned.filter(|_| self.machines.run.is_some()) {
-            // The launch may have retired the run that had our steps, and has then computed them again.
-            self.machines.see(run.into());
-        }
-        _ = tokio::time::timeout(FAREWELL, self.note_any_runaway()).await;
-        settled
     }
 }

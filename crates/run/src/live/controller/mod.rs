@@ -3,10 +3,18 @@
 //! A *stage* is the stretch from one whole model to the next. [`Controller::run`] computes one by an ordinary launch.
 //! Everything else needs the ranks to stand still between steps, and uses an open-ended launch that the controller steers.
 //! Where the store already has the steps that the script asks for, nothing is launched: they are checked and read.
+//!
+//! Three rules hold whatever the store has:
+//!
+//! 1. The script gets only steps that its own instructions have computed, or that [`Past::agrees_through`] has accepted.
+//! 2. A read is never refused by a run that has the script's first state.
+//! 3. The store can shorten or refuse a call, but not change its outcome.
 
+mod call;
 mod ending;
 mod idle;
 mod ranges;
+mod reading;
 mod runaway;
 
 pub use ending::ScriptEnd;
@@ -20,20 +28,18 @@ use bytes::Bytes;
 use ranvier_epoch::{Instruction, Interrupt, Replies, Steering};
 use ranvier_model::{Answer, Continuation, Edit, Editor, Model, Network, Query, RunInputs, Spike, Step};
 use ranvier_request::{RunName, RunRequest, other_numerics};
-use ranvier_store::{ExpectedRun, RunId, digest_of_bytes};
+use ranvier_store::{Consent, ExpectedRun, RunId};
 
+use self::call::{Call, FailedCall};
 use super::asking::AskedRun;
 use super::machines::{Machines, News, Script};
-use super::past::{Past, editor_of, end_of_old_run};
+use super::past::{Past, editor_of};
 use super::port::Port;
 use super::stage::{Stage, changes_model};
 use super::steered::{Awaited, EditedNetwork, SteeredLaunch};
 use super::{ControlError, ControllerOptions};
-use crate::control::{decode, encode};
+use crate::control::decode;
 use crate::{Error, Replay, StallWatch};
-
-/// A larger answer is not saved, and a script that is run again has it computed.
-const LARGEST_SAVED_ANSWER: usize = 256 << 10;
 
 /// How long the other machines are waited for once one has finished a launch.
 /// This is lost once for each that hangs.
@@ -60,28 +66,23 @@ struct Course {
     usual_queries: Vec<(Bytes, Query)>,
     steered: Option<SteeredLaunch>,
     past: Option<Past>,
-    /// Where the present call has begun, if the store has had only its first steps.
-    before_call: Option<Stage>,
-    /// A run that has nothing beyond this step but the work of calls that were abandoned. It gives way to any other.
-    abandoned: Option<RunId>,
+    /// The one that is taking steps.
+    call: Option<Call>,
+    failed: FailedCall,
+    /// The run from the script's start that the latest launch may retire.
+    replaced: Option<RunId>,
     /// Whether the last steps were read from the store, without a launch.
     has_followed: bool,
     /// Whether the log's last epoch may be an open-ended one of ours.
     is_open: bool,
     /// The step at which the script has last changed the model itself, and not only given its run input.
     changed_at: Option<Step>,
-    /// Whether a call has passed the rate limit, and the model has not been changed since.
-    has_run_away: bool,
-    /// Whether the script has been told so. Ctrl-C or a stop in that call can take the place of its error.
-    has_heard_of_runaway: bool,
-    /// The step of the latest change that followed such a call.
+    /// The step of the latest change with which it has answered a runaway.
     calmed_at: Option<Step>,
-    /// Where the latest call was to end, if it was a [`run`](Controller::run). The rate limit is judged there too.
-    stage_end: Option<Step>,
     /// Whether any call has taken the run further.
     has_computed: bool,
-    /// Has the last state of a run of other numerics, once the script has read from that.
-    end_of_old_run: Option<Replay>,
+    /// Has the present state, if the script has read that from a run which no launch of its model could open.
+    stored_state: Option<Replay>,
     examined: Option<RunId>,
     /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
     is_old: bool,
@@ -98,15 +99,16 @@ impl Controller {
         let ControllerOptions { is_remote, address, ref ports, .. } = asked.options;
         let port = if is_remote { Port::remote(address, ports.clone()).await } else { Port::local().await };
         let mut machines = Machines::new(port?, watch);
-        machines.port.turn_to(&asked);
+        machines.port.turn_to(&asked)?;
         Ok(Self { machines, asked, stage, course: Course::default() })
     }
 
     /// Goes on with another run on the same machines, whose ranks keep the synapses that are the same. This one should be
     /// [closed](Self::close).
     pub async fn restart(&mut self, options: ControllerOptions, model: &Path) -> Result<(), ControlError> {
-        (self.asked, self.stage) = AskedRun::begin(options, model).await?;
-        self.machines.port.turn_to(&self.asked);
+        let (asked, stage) = AskedRun::begin(options, model).await?;
+        self.machines.port.turn_to(&asked)?;
+        (self.asked, self.stage) = (asked, stage);
         (self.machines.run, self.machines.opened, self.course) = Default::default();
         self.machines.end_launch(Interrupt::Abort);
         Ok(())
@@ -163,77 +165,9 @@ impl Controller {
         Ok(())
     }
 
-    /// Reads the network as it is now.
-    pub async fn get(&mut self, query: &Query, script: &mut dyn Script) -> Result<Answer, ControlError> {
-        self.stage.network().check_query(query)?;
-        let Some(pieces) = self.stage.network().pieces_of(query)? else {
-            let may_recur = self.stage.input.edits.is_empty() && !matches!(query, Query::Ranges(_));
-            return self.get_at_once(query, may_recur, script).await;
-        };
-        let (mut synapses, known) = (Vec::new(), self.course.answers.len());
-        for piece in &pieces {
-            if let Answer::Weights(more) = self.get_at_once(piece, false, script).await? {
-                synapses.extend(more);
-            }
-            self.course.answers.truncate(known);
-        }
-        Ok(Answer::Weights(synapses))
-    }
-
     /// The network with all edits so far.
     pub fn network(&self) -> &Network {
         self.stage.network()
-    }
-
-    /// Has the ranks answer a whole `query`. If it `may_recur`, they do so again after the next steps.
-    async fn get_at_once(
-        &mut self,
-        query: &Query,
-        may_recur: bool,
-        script: &mut dyn Script,
-    ) -> Result<Answer, ControlError> {
-        let (asked, usual) = (encode(query), &mut self.course.usual_queries);
-        if may_recur && usual.iter().all(|(usual, _)| *usual != asked) {
-            usual.push((asked.clone(), query.clone()));
-        }
-        let question = |stage: &Stage| {
-            stage.input.edit_summary().map(|edits| edits.digest).unwrap_or_default()
-                + digest_of_bytes(&[], &asked)
-        };
-        let answer = loop {
-            if let Some((_, answer)) = self.course.answers.iter().find(|(known, _)| *known == asked) {
-                break answer.clone();
-            } else if self.is_in_the_past(script).await? {
-                let (past, stage) = (self.course.past.as_mut().expect("the script is in it"), &self.stage);
-                self.asked.hold(Some(past.history.run())).await;
-                let (answer, is_saved) =
-                    past.answer(stage, self.asked.network(stage), question(stage), query).await?;
-                past.warn_of_numerics(is_saved, script)?;
-                break answer;
-            } else if let Some(answer) = self.read_end_of_old_run(query).await? {
-                break answer;
-            }
-            self.instruct(self.step(), vec![(asked.clone(), query.clone())], None, script).await?;
-        };
-        let (question, saved, answers) =
-            (question(&self.stage), encode(&answer), &mut self.stage.input.answers);
-        if saved.len() <= LARGEST_SAVED_ANSWER && answers.iter().all(|(known, _)| *known != question) {
-            answers.push((question, saved));
-        }
-        Ok(answer)
-    }
-
-    /// The answer to a `query`, if the script stands at the end of a run of other numerics.
-    async fn read_end_of_old_run(&mut self, query: &Query) -> Result<Option<Answer>, Error> {
-        let step = self.step();
-        let Some(run) = self.run_id().filter(|_| self.course.steered.is_none()) else { return Ok(None) };
-        if self.course.end_of_old_run.is_none() {
-            self.course.end_of_old_run = end_of_old_run(&self.asked.store, run, step).await?;
-        }
-        let Some(replay) = self.course.end_of_old_run.as_mut().filter(|it| it.step() == step) else {
-            return Ok(None);
-        };
-        Ok(Some(replay.read_with(&self.asked.network(&self.stage).await?, query)?))
     }
 
     /// Takes the steps through `until`, and gives their recorded spikes. It waits for no commit.
@@ -242,47 +176,52 @@ impl Controller {
         until: Step,
         script: &mut dyn Script,
     ) -> Result<Vec<Spike>, ControlError> {
-        self.course.stage_end = None;
+        self.course.call = Some(Call::new(until, false));
         let (mut spikes, queries) = (Vec::new(), mem::take(&mut self.course.usual_queries));
+        if self.step() < until {
+            self.judge_stored_steps(script).await?;
+        }
         while let step = self.step()
             && step < until
         {
             let mut unwanted = None;
-            if self.is_in_the_past(script).await? {
-                self.repeat_any_runaway(until, Step::MAX).await?;
+            if self.course.past.as_ref().is_some_and(|past| past.history.committed() > step) {
                 let reached = self.stored_through(until).await?;
                 let past = self.course.past.as_mut().expect("the script is in it");
                 if reached > step {
                     spikes.extend(past.spikes(step, reached).await?);
                     past.warn_of_numerics(true, script)?;
-                    self.follow_to(reached, until);
+                    self.follow_to(reached);
                     continue;
                 }
                 unwanted = Some(past.history.run());
             }
             spikes.extend(self.instruct(until, queries.clone(), unwanted, script).await?);
+            if self.step() < until {
+                // The launch has found steps that the store did not have before.
+                self.judge_stored_steps(script).await?;
+            }
         }
-        self.course.before_call = None;
+        self.end_call();
         Ok(spikes)
     }
 
     /// Takes the steps through `until` in an ordinary launch, which commits them.
     pub async fn run(&mut self, until: Step, script: &mut dyn Script) -> Result<(), ControlError> {
-        self.course.stage_end = Some(until);
         self.leave_launch(script).await?;
+        self.course.call = Some(Call::new(until, true));
         let (step, mut unwanted) = (self.step(), None);
-        if self.is_in_the_past(script).await? {
-            self.repeat_any_runaway(until, until).await?;
-        }
+        self.judge_stored_steps(script).await?;
+        let has_failed = self.course.failed.is_pending();
         if let Some(past) = &mut self.course.past
-            // A launch can compare only whole models with the store's.
-            && (self.course.abandoned.is_some() || past.next_edit(step, until).await? < until)
+            // A launch can compare only whole models with the store's, and knows nothing of earlier calls.
+            && (has_failed || past.next_edit(step, until).await? < until)
         {
             let (run, committed) = (past.history.run(), past.history.committed());
             let reached = self.stored_through(until).await?;
             unwanted = (reached < until.min(committed)).then_some(run);
             if reached > step {
-                self.follow_to(reached, until);
+                self.follow_to(reached);
             }
             self.course.past.take_if(|_| reached < until);
         }
@@ -290,11 +229,11 @@ impl Controller {
         let duration_ms = Some(self.asked.ms(until));
         self.course.has_followed = self.step() == until;
         let request = if self.course.has_followed {
-            // This only notes the end, and sums up the results.
+            // This only notes the end, and sums up the results. The steps have been judged.
             let RunRequest { out, caller, note, .. } = self.asked.options.request.clone();
             let run_id = self.machines.run.map(|run| run.to_string());
             let model = RunName { location: out.clone().into(), run_id, ..RunName::default() };
-            let set = vec![format!("rate_limit={}", serde_json::json!(self.stage.network().rate_limit_hz))];
+            let set = vec!["rate_limit=null".into()];
             RunRequest { model, set, out, caller, note, duration_ms, ..RunRequest::default() }
         } else {
             RunRequest { duration_ms, replaces: unwanted, ..self.request() }
@@ -304,10 +243,8 @@ impl Controller {
         self.stage.begin_again();
         self.course.has_computed |= self.course.past.as_ref().is_none_or(|it| it.history.committed() < until);
         self.course.answers.clear();
-        self.course
-            .abandoned
-            .take_if(|_| self.course.past.as_ref().is_none_or(|it| it.history.committed() <= until));
-        (self.course.before_call, self.course.is_open) = (None, self.course.has_followed);
+        self.course.is_open = self.course.has_followed;
+        self.end_call();
         Ok(())
     }
 
@@ -334,13 +271,17 @@ impl Controller {
         model: &Model,
         script: &mut dyn Script,
     ) -> Result<(), ControlError> {
+        self.note_launch(&request);
         let command = self.asked.command_line(request, model)?;
         loop {
             if !self.machines.is_launched() {
                 self.machines.launch(command.words.clone());
             }
             match self.machines.next(script).await? {
-                News::Opened(run) => self.asked.hold(Some(run)).await,
+                News::Opened(run) => {
+                    self.asked.hold(Some(run)).await;
+                    self.delete_empty_run(run).await;
+                }
                 News::Finished => break,
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
                 _ => {}
@@ -351,6 +292,29 @@ impl Controller {
         self.course.past.take_if(|past| Some(past.history.run()) != run);
         // The machine that writes the provenance need not be the first to finish.
         self.machines.settle(script, LAST_WORDS).await
+    }
+
+    /// Prepares for a launch of this `request`.
+    fn note_launch(&mut self, request: &RunRequest) {
+        self.course.stored_state = None;
+        self.course.replaced =
+            self.machines.opened.filter(|_| request.change_at_ms.is_none() && request.overwrite);
+    }
+
+    /// Deletes the run that this script had begun before the `current` one, if that has no steps. It was begun only to read its
+    /// first state, and that of a fork holds a whole copy of the parent's.
+    async fn delete_empty_run(&mut self, current: RunId) {
+        let Some(run) = self.course.replaced.take().filter(|&run| run != current) else { return };
+        let store = &self.asked.store.without_retries();
+        let is_empty =
+            store.of_run(run).existing_summary().await.is_ok_and(|log| log.last_commit().is_none());
+        // The ranks may be reading that run's copy of a list. A run that stays only takes room.
+        if is_empty
+            && !self.asked.has_lists_from_its_store()
+            && let Ok(runs) = store.runs().await
+        {
+            _ = store.delete_runs(&runs, &[run].into(), Consent::Listed).await;
+        }
     }
 
     /// Has the ranks make the new changes, go to `until` and answer the `queries` there. If it turns out that the store has
@@ -369,6 +333,7 @@ impl Controller {
                 self.stage.begin_again_with(stored)?;
             }
             let request = RunRequest { replaces: unwanted, ..self.request() };
+            self.note_launch(&request);
             let command = self.asked.command_line(request, &self.stage.first)?;
             let steering =
                 Steering::new(step, EditedNetwork(Arc::new(self.asked.network(&self.stage).await?)));
@@ -402,11 +367,14 @@ impl Controller {
         };
         // The launch may have retired the run that was held.
         self.asked.hold(self.run_id()).await;
+        if let Some(run) = self.run_id() {
+            self.delete_empty_run(run).await;
+        }
         if until > step {
             self.await_verdict(until, script).await?;
             self.course.has_computed = true;
             self.stage.arrive_at(until);
-            (self.course.answers, self.course.abandoned) = (Vec::new(), None);
+            self.course.answers.clear();
         }
         for ((asked, query), parts) in queries.into_iter().zip(answers) {
             self.course
@@ -420,6 +388,9 @@ impl Controller {
     /// committed their last window late. That is a past to follow, if the steps so far are the script's.
     async fn catch_up(&mut self) -> Result<(), ControlError> {
         self.machines.end_launch(Interrupt::Finish);
+        self.course.call.iter_mut().for_each(|call| call.has_own_steps_only = false);
+        // The launch may have opened a run of somebody else.
+        self.machines.opened = None;
         let mut past = self.read_past().await?.ok_or(ranvier_epoch::Error::Overtaken)?;
         if !past.has_stage(&self.stage).await? {
             return Err(ranvier_epoch::Error::Overtaken.into());
@@ -449,8 +420,7 @@ impl Controller {
     async fn stored_through(&mut self, until: Step) -> Result<Step, ControlError> {
         let past = self.course.past.as_mut().expect("the script is in it");
         let (reached, differences) = past.agrees_through(&self.stage, until).await?;
-        let gives_way =
-            self.asked.options.request.overwrite || self.course.abandoned == Some(past.history.run());
+        let gives_way = self.asked.options.request.overwrite || self.course.failed.has_left(past);
         if !differences.is_empty() && !gives_way {
             let differences = [differences, Vec::from_iter(other_numerics(past.history.header()))].concat();
             let (ms, differences) = (self.asked.ms(reached), differences.join("; "));
@@ -463,10 +433,12 @@ impl Controller {
         Ok(reached)
     }
 
-    /// Goes to a `step` that the store has, in a call that is to go to `until`.
-    fn follow_to(&mut self, step: Step, until: Step) {
-        if step < until {
-            self.course.before_call.get_or_insert_with(|| self.stage.clone());
+    /// Goes to a `step` that the store has.
+    fn follow_to(&mut self, step: Step) {
+        let call = self.course.call.as_mut().expect("only a call takes steps");
+        // A copy takes time in proportion to the model, and nothing can fail after the last step of an `advance`.
+        if call.ends_launch || step < call.until {
+            call.before.get_or_insert_with(|| self.stage.clone());
         }
         self.machines.watch.note_progress();
         self.stage.arrive_at(step);
@@ -504,10 +476,8 @@ impl Controller {
             (request.change_at_ms, request.run_id, request.parent) = (Some(ms), run, None);
             request.follows_runaway = self.course.calmed_at == Some(self.step());
         } else if !request.overwrite {
-            // A run that was begun only to read its first state gives way too.
-            let only_read =
-                self.machines.opened.filter(|_| self.course.is_open && self.course.past.is_none());
-            request.in_the_way = self.course.abandoned.or(only_read);
+            // A run of this script that has no steps gives way: it was begun by a read, or by a call that has failed.
+            request.in_the_way = self.machines.opened.filter(|_| self.course.past.is_none());
             request.overwrite = request.in_the_way.is_some();
         }
         request

@@ -1,16 +1,151 @@
-//! A network that runs away under a script. The call that takes the steps fails, the script can go on with a change, and that
-//! call fails again when the script is run again.
+//! A network that runs away under a script.
+//!
+//! A call fails at the first verdict against its steps, whether it computes them or the store has them, in its current run or in
+//! one that the script's answer has retired. Only a call that ends just at the runaway of which the script has last heard passes.
 
-use ranvier_epoch::{Verdicts, check_rate_limit};
+use std::future::Ready;
+
+use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::Step;
-use ranvier_store::{ExpectedRun, RunId};
+use ranvier_request::differences_after;
+use ranvier_store::ExpectedRun;
 
 use super::Controller;
+use super::call::Call;
 use crate::Error;
-use crate::live::past::Past;
+use crate::live::past::{Past, editor_of};
 use crate::live::{ControlError, Script};
 
 impl Controller {
+    /// Begins the present call: reads any [past](Self::is_in_the_past), and fails if the store has the call's steps and these
+    /// run away.
+    pub(super) async fn judge_stored_steps(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
+        self.is_in_the_past(script).await?;
+        let course = &mut self.course;
+        let call = course.call.as_mut().expect("only a call takes steps");
+        call.has_own_steps_only = course.past.as_ref().is_none_or(|past| course.failed.has_left(past));
+        let (until, ends_launch) = (call.until, call.ends_launch);
+        if course.steered.is_some() || self.stage.network().rate_limit_hz.is_none() {
+            return Ok(());
+        }
+        let mut past = self.course.past.take();
+        let verdict = self.stored_verdict(past.as_mut(), until, ends_launch).await;
+        self.course.past = past;
+        let Some(Runaway { error, .. }) = verdict? else { return Ok(()) };
+        self.course.call.iter_mut().for_each(|call| call.is_judged = true);
+        Err(error.into())
+    }
+
+    async fn stored_verdict(
+        &mut self,
+        current: Option<&mut Past>,
+        until: Step,
+        ends_launch: bool,
+    ) -> Result<Option<Runaway>, Error> {
+        let (step, store) = (self.step(), self.asked.store.clone());
+        let is_at_start = step == self.asked.start;
+        let mut history = None;
+        if let Some(past) = current {
+            if let Some(runaway) = self.unanswered_runaway(past).await? {
+                return Ok(Some(runaway));
+            }
+            let (reached, differences) = past.agrees_through(&self.stage, until).await?;
+            let verdict = self.judge(past, step, reached, until, ends_launch).await?;
+            if let Some(runaway) = &verdict {
+                self.note_own_steps(past, runaway.step);
+            }
+            if verdict.is_some() || differences.is_empty() {
+                return Ok(verdict);
+            }
+            history = Some(store.fingerprint(&past.history, step).await?);
+        } else if !is_at_start {
+            return Ok(None);
+        }
+        // Whatever is wrong with a store or with a retired run is for a launch to say.
+        let Ok(runs) = store.runs().await else { return Ok(None) };
+        for run in runs.replaced().filter(|run| run.is_whole()) {
+            let (store, own) = (store.of_run(run.id), (!is_at_start).then_some(ExpectedRun::from(run.id)));
+            let verdict = async {
+                let experiment = self.asked.experiment(&self.stage);
+                let Some(mut past) = Past::after(&store, own, experiment, step).await? else {
+                    return Ok(None);
+                };
+                if !is_at_start && Some(store.fingerprint(&past.history, step).await?) != history {
+                    return Ok(None);
+                }
+                let (reached, _) = past.agrees_through(&self.stage, until).await?;
+                self.judge(&past, step, reached, until, ends_launch).await
+            };
+            if let Ok(Some(runaway)) = verdict.await {
+                return Ok(Some(runaway));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Finds out whether a `call` that has failed ran away, since its machines have given only an exit code.
+    pub(super) async fn judge_computed_steps(&mut self, call: &Call) -> Result<(), Error> {
+        if self.stage.network().rate_limit_hz.is_none() {
+            return Ok(());
+        }
+        let Some(mut past) = self.read_past().await? else { return Ok(()) };
+        if self.course.steered.is_some() && !past.has_stage(&self.stage).await? {
+            return Ok(());
+        }
+        // A launch ends with the commit that has its runaway.
+        let start = past.history.last_commit().map_or(0, |last| last.start).max(self.step());
+        let (reached, _) = past.agrees_through(&self.stage, call.until).await?;
+        if let Some(runaway) = self.judge(&past, start, reached, call.until, call.ends_launch).await? {
+            // That commit has the steps of all earlier calls, although the machines may have left without saying so.
+            self.course.steered = None;
+            self.note_own_steps(&past, runaway.step);
+        }
+        Ok(())
+    }
+
+    /// Notes and gives the verdict on the steps of a call to `until` that a `past` has, from `start` to `reached`.
+    async fn judge(
+        &mut self,
+        past: &Past,
+        start: Step,
+        reached: Step,
+        until: Step,
+        ends_launch: bool,
+    ) -> Result<Option<Runaway>, Error> {
+        let ends_launch = ends_launch && reached == until;
+        let Some(runaway) = past.first_runaway(self.stage.network(), start..reached, ends_launch).await?
+        else {
+            return Ok(None);
+        };
+        let failed = &mut self.course.failed;
+        failed.is_heard &= failed.runaway.replace(runaway.step) == Some(runaway.step);
+        Ok((!failed.is_heard || runaway.step < until).then_some(runaway))
+    }
+
+    /// If the current run ends with a runaway of this script at `step`, its steps give way, whoever has computed them.
+    fn note_own_steps(&mut self, Past { history, .. }: &Past, step: Step) {
+        if history.last_commit().is_some_and(|last| last.start < step) {
+            self.course.failed.steps = Some((history.run(), history.committed()));
+            self.machines.see(ExpectedRun::of(history));
+        }
+    }
+
+    /// The verdict on the stretch that has just ended, unless the script has changed the model since. No launch goes on from there.
+    async fn unanswered_runaway(&self, past: &Past) -> Result<Option<Runaway>, Error> {
+        let (step, Past { store, history, .. }) = (self.step(), past);
+        if step == self.asked.start || self.stage.since < step && self.course.failed.runaway != Some(step) {
+            return Ok(None);
+        }
+        let Some(runaway) = past.first_runaway(self.stage.network(), step - 1..step, false).await? else {
+            return Ok(None);
+        };
+        let change = store.model_in_force(history, step).await?;
+        let earlier =
+            editor_of(change.map_or_else(|| history.header().model.clone(), |it| it.model))?.model();
+        let differences = differences_after(history.header(), &earlier, &self.stage.editor.model(), step);
+        Ok(differences.is_empty().then_some(runaway))
+    }
+
     /// If the steps that the ranks have just taken through `until` end a stretch of the rate limit, waits for its verdict.
     pub(super) async fn await_verdict(
         &mut self,
@@ -25,103 +160,32 @@ impl Controller {
             let log = store.existing_summary().await?;
             launch.window_steps = Some(log.epoch().and_then(|epoch| epoch.window_steps).unwrap_or(Step::MAX));
         }
-        if launch.window_steps.is_some_and(|steps| step / steps < until / steps) {
-            launch.commit(&mut self.machines, script, until).await?;
-            self.judge_last_commit(run, Step::MAX).await?;
-        }
-        Ok(())
-    }
-
-    /// Fails if the last commit of a `run` has failed a launch with this `end`.
-    async fn judge_last_commit(&self, run: RunId, end: Step) -> Result<(), Error> {
-        let store = self.asked.store.of_run(run);
-        let log = store.existing_summary().await?;
-        Ok(check_rate_limit(&store, &log, self.stage.network(), end, Verdicts::AtStretchEnds).await?)
-    }
-
-    /// Finds out whether the call that has just failed ran away. Its machines have given only an exit code.
-    pub(super) async fn note_any_runaway(&mut self) {
-        if let Some(run) = self.machines.opened.filter(|_| self.stage.network().rate_limit_hz.is_some()) {
-            let verdict = self.judge_last_commit(run, self.course.stage_end.unwrap_or(Step::MAX)).await;
-            if is_runaway(&verdict) {
-                // That commit has the steps of all earlier calls, although the machines may have left without saying so.
-                (self.course.has_run_away, self.course.steered) = (true, None);
-            }
+        let Some(end) = launch.window_steps.map(|steps| until / steps * steps).filter(|&end| step < end)
+        else {
+            return Ok(());
+        };
+        launch.commit(&mut self.machines, script, until).await?;
+        let (log, no_end) = (store.existing_summary().await?, None::<fn() -> Ready<Result<_, Error>>>);
+        match first_runaway(&store, &log, self.stage.network(), end - 1..end, no_end).await? {
+            Some(Runaway { error, .. }) => Err(error.into()),
+            None => Ok(()),
         }
     }
 
     /// Call this when the script is given the error of a runaway. Only then may it keep the steps of that call by repeating it,
     /// and only then does a change count as its answer to the runaway.
     pub fn confirm_runaway(&mut self) {
-        self.course.has_heard_of_runaway = true;
+        self.course.failed.is_heard = true;
     }
 
     /// Call this after each change of the model. The first after a runaway begins the count of the rate limit anew. Only a
     /// whole model can say so in the log, so all edits at that step become one.
     pub(super) fn note_any_calming(&mut self) {
-        let has_heard = std::mem::take(&mut self.course.has_heard_of_runaway);
-        if std::mem::take(&mut self.course.has_run_away) && has_heard {
+        if self.course.failed.runaway.take().is_some() && self.course.failed.is_heard {
             self.course.calmed_at = Some(self.step());
         }
         if self.course.calmed_at == Some(self.step()) {
             self.stage.begin_again();
         }
     }
-
-    /// Fails if the store has other steps than those through `until` because these have run away. They are then in the
-    /// current run before the script's next change, or in a run which that change has retired. Their launch had this `end`.
-    pub(super) async fn repeat_any_runaway(&mut self, until: Step, end: Step) -> Result<(), Error> {
-        let verdict = self.earlier_verdict(until, end).await;
-        self.course.has_run_away |= is_runaway(&verdict);
-        verdict
-    }
-
-    async fn earlier_verdict(&mut self, until: Step, end: Step) -> Result<(), Error> {
-        let Self { asked, stage, course, machines } = self;
-        let owes_verdict = course.has_run_away && !course.has_heard_of_runaway;
-        let has_limit =
-            (course.abandoned.is_none() || owes_verdict) && stage.network().rate_limit_hz.is_some();
-        let Some(past) = course.past.as_mut().filter(|_| has_limit) else { return Ok(()) };
-        if past.agrees_through(stage, until).await?.1.is_empty() {
-            if past.history.committed() <= until
-                && let Err(error) = past.check_rate_limit(stage, until, end).await
-            {
-                // The script has come no further last time, so those steps give way as they would have then.
-                (course.abandoned, machines.opened) = (Some(past.history.run()), Some(past.history.run()));
-                return Err(error);
-            } else if past.was_calmed_at(until) && !course.has_heard_of_runaway {
-                // The script may have caught the error of this call, and kept its steps by repeating it.
-                past.check_rate_limit(stage, until, end).await?;
-            }
-            return Ok(());
-        } else if asked.options.request.overwrite {
-            return Ok(());
-        }
-        past.check_rate_limit(stage, until, end).await?;
-        let ours = asked.store.fingerprint(&past.history, stage.step).await?;
-        for run in asked.store.runs().await?.retired.into_iter().filter(|run| run.is_whole()) {
-            let (store, has_begun) = (asked.store.of_run(run.id), stage.step > asked.start);
-            let check = async {
-                let run = has_begun.then_some(ExpectedRun::from(run.id));
-                match Past::after(&store, run, asked.experiment(stage), stage.step).await? {
-                    Some(mut past)
-                        if !has_begun || store.fingerprint(&past.history, stage.step).await? == ours =>
-                    {
-                        past.check_rate_limit(stage, until, end).await
-                    }
-                    _ => Ok(()),
-                }
-            };
-            // Whatever else is wrong with a retired run does not concern the script.
-            let verdict = check.await;
-            if is_runaway(&verdict) {
-                return verdict;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn is_runaway(verdict: &Result<(), Error>) -> bool {
-    matches!(verdict, Err(Error::Run(ranvier_epoch::Error::Runaway { .. })))
 }

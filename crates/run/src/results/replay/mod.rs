@@ -137,6 +137,11 @@ impl Replay {
         self.engine.step()
     }
 
+    /// The spikes by population since the start of the window that it is within.
+    pub fn counts_in_window(&self) -> &[u64] {
+        &self.activity.counts
+    }
+
     /// Takes the steps through `end`, and keeps nothing of their output.
     pub async fn skip_to(&mut self, end: Step) -> Result<(), Error> {
         while self.step() < end {
