@@ -15,6 +15,7 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -162,6 +163,11 @@ def command(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
 
 
+def assert_equal(seen: list[Any], expected: list[Any]) -> None:
+    for line, (ours, right) in enumerate(zip_longest(seen, expected)):
+        assert ours == right, f"line {line} of the body gives {ours}, not {right}"
+
+
 class Disturbing:
     """The checks of one script. What it does on an empty store is the oracle."""
 
@@ -188,16 +194,16 @@ class Disturbing:
             with Pass(folder, len(self._script.body)) as struck:
                 struck.wait_for(lambda: records(folder) >= count)  # noqa: B023
                 machines, seen = struck.strike(fault), struck.finish()
-                assert seen == self._expected[: len(seen)]
+                assert_equal(seen, self._expected[: len(seen)])
                 assert FAULTS[fault][1] or (struck.process.returncode, seen) == (0, self._expected), (
                     struck.said()
                 )
                 # The machines of a script that was killed alone may commit while the next pass begins.
                 if fault != "kill":
                     await_end(machines)
-        assert self._play(folder) == self._expected
+        assert_equal(self._play(folder), self._expected)
         runs = self._runs(folder)
-        assert self._play(folder) == self._expected
+        assert_equal(self._play(folder), self._expected)
         assert self._runs(folder) == runs, "a script that has finished begins another run"
         self._verify(folder)
 
@@ -215,7 +221,7 @@ class Disturbing:
             await_end(script.strike("lost machine"))
             theirs = self._meddle(store, act, until)
             seen = script.finish()
-            assert seen == self._expected[: len(seen)]
+            assert_equal(seen, self._expected[: len(seen)])
             is_refused = any(f"{it}:" in script.said() for it in REFUSALS)
             assert is_refused or (script.process.returncode, seen) == (0, self._expected), script.said()
         if theirs:

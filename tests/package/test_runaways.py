@@ -206,6 +206,20 @@ def test_the_end_of_a_run_is_judged_where_no_commit_ends(calm_ms: float, fails: 
             rv.Simulation(model(), store, **QUIET).run(300)
 
 
+def test_a_script_that_has_kept_the_steps_of_a_runaway_can_read_the_network() -> None:
+    def script() -> list[float]:
+        model, cell = cell_with(WILD)
+        with rv.Simulation(model, "store", **QUIET) as simulation:
+            with pytest.raises(rv.RunawayError):
+                simulation.advance(500)
+            simulation.advance(500)
+            seen = cell.get("V_m").tolist()
+            cell.set(I_e=CALM)
+            return [*seen, len(simulation.advance(100))]
+
+    assert script() == script()
+
+
 def test_a_script_that_answers_by_raising_its_limit_hears_of_the_runaway_again() -> None:
     for _ in range(2):
         with rv.Simulation(model := cell_with(WILD)[0], "store", **QUIET) as simulation:

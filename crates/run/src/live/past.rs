@@ -6,7 +6,7 @@ use std::ops::Range;
 use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
-use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, RunId, Store};
+use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, Store};
 
 use super::stage::Stage;
 use super::{ControlError, Script};
@@ -37,17 +37,12 @@ pub fn editor_of(model: serde_json::Value) -> Result<Editor, Error> {
     Ok(Editor::new(model, network))
 }
 
-/// A replay that has the last state of this `run`, if that has other numerics and ends at `step`. No launch could read it,
-/// since none goes on with such a run.
-pub async fn end_of_old_run(store: &Store, run: RunId, step: Step) -> Result<Option<Replay>, Error> {
-    let store = store.of_run(run);
-    if store.header().await?.is_none_or(|header| other_numerics(&header).is_none()) {
-        return Ok(None);
-    }
+/// A replay that has the last state of the run of `store`, if that ends at `step`.
+pub async fn end_of_run(store: &Store, step: Step) -> Result<Option<Replay>, Error> {
     let history = store.indexed_log().await?;
     let Some(last) = history.last_commit().filter(|last| last.end() == step) else { return Ok(None) };
-    let state = Some((&store, last.state.clone()));
-    Ok(Some(Replay::within(&LayoutRequest::default(), &store, &history, step, state).await?))
+    let state = Some((store, last.state.clone()));
+    Ok(Some(Replay::within(&LayoutRequest::default(), store, &history, step, state).await?))
 }
 
 /// A replay at the start of the current run of `store`, if that run has no steps yet, and has the first state of an

@@ -1,14 +1,15 @@
 //! Reading the network: from the ranks, or from what the store has.
 
 use ranvier_model::{Answer, Query};
+use ranvier_request::other_numerics;
 use ranvier_store::digest_of_bytes;
 
 use super::Controller;
-use crate::Error;
 use crate::control::encode;
-use crate::live::past::{end_of_old_run, start_of_changed_run};
+use crate::live::past::{end_of_run, start_of_changed_run};
 use crate::live::stage::Stage;
 use crate::live::{ControlError, Script};
+use crate::{Error, Replay};
 
 /// A larger answer is not saved, and a script that is run again has it computed.
 const LARGEST_SAVED_ANSWER: usize = 256 << 10;
@@ -71,20 +72,30 @@ impl Controller {
 
     /// The answer to a `query`, if the store has the present state in a run that no launch of this model could open.
     async fn read_stored_state(&mut self, query: &Query) -> Result<Option<Answer>, Error> {
-        let (step, Self { asked, stage, course, machines }) = (self.step(), &mut *self);
-        if course.steered.is_some() {
+        let step = self.step();
+        if self.course.steered.is_some() {
             return Ok(None);
         }
-        course.stored_state.take_if(|it| it.step() != step);
-        if course.stored_state.is_none() {
-            course.stored_state = match machines.run {
-                Some(run) => end_of_old_run(&asked.store, run.id(), step).await?,
-                // The launch replaces the run then.
-                None if asked.options.request.overwrite || machines.opened.is_some() => None,
-                None => start_of_changed_run(&asked.store, asked.experiment(stage), step).await?,
-            };
+        self.course.stored_state.take_if(|it| it.step() != step);
+        if self.course.stored_state.is_none() {
+            self.course.stored_state = self.stored_state().await?;
         }
-        let Some(replay) = &mut course.stored_state else { return Ok(None) };
-        Ok(Some(replay.read_with(&asked.network(stage).await?, query)?))
+        let Some(replay) = &mut self.course.stored_state else { return Ok(None) };
+        Ok(Some(replay.read_with(&self.asked.network(&self.stage).await?, query)?))
+    }
+
+    /// No launch goes on with a run of other numerics or one that has just run away, or begins one with another model.
+    async fn stored_state(&self) -> Result<Option<Replay>, Error> {
+        let (step, Self { asked, stage, machines, .. }) = (self.step(), self);
+        let Some(run) = self.run_id() else {
+            if asked.options.request.overwrite || machines.opened.is_some() {
+                // The launch replaces the run then.
+                return Ok(None);
+            }
+            return start_of_changed_run(&asked.store, asked.experiment(stage), step).await;
+        };
+        let store = asked.store.of_run(run);
+        let is_old = store.header().await?.is_some_and(|header| other_numerics(&header).is_some());
+        if is_old || self.ends_with_runaway().await? { end_of_run(&store, step).await } else { Ok(None) }
     }
 }

@@ -130,6 +130,20 @@ impl Controller {
         }
     }
 
+    /// Whether the script stands at the end of a stretch that has run away, with the model that has computed it.
+    pub(super) async fn ends_with_runaway(&self) -> Result<bool, Error> {
+        let (step, Self { asked, stage, course, machines }) = (self.step(), self);
+        // Any other stretch has passed this very limit.
+        let may_have = course.failed.runaway == Some(step) || course.changed_at == Some(step);
+        if !may_have || step == asked.start || stage.network().rate_limit_hz.is_none() {
+            return Ok(false);
+        }
+        match Past::after(&asked.store, machines.run, asked.experiment(stage), step - 1).await? {
+            Some(past) => Ok(self.unanswered_runaway(&past).await?.is_some()),
+            None => Ok(false),
+        }
+    }
+
     /// The verdict on the stretch that has just ended, unless the script has changed the model since. No launch goes on from there.
     async fn unanswered_runaway(&self, past: &Past) -> Result<Option<Runaway>, Error> {
         let (step, Past { store, history, .. }) = (self.step(), past);
