@@ -4,9 +4,14 @@ import json
 import shutil
 from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from known_issues.lab import ROOT, Lab, call, ranvier, retired_in
 from known_issues.models import pair
+
+import ranvier as rv
 
 from .test_deletions import at_a_terminal
 from .test_unfinished_runs import SHORTFALL, lose_last_record
@@ -112,6 +117,52 @@ def test_a_repair_mends_an_earlier_release_s_run_that_was_copied_in(lab: Lab, la
     assert call("verify", "store").returncode == 1
     for options in ["--repair"], []:
         done = call("verify", "store", *options)
-        assert (done.returncode, "lacks 1 parts" in done.stderr) == (0, lacks_a_part), done.stderr
+        assert (done.returncode, "lacks" in done.stderr) == (0, False), done.stderr
     ranvier("restore", "store")
     assert ranvier("spikes", "store") == ranvier("spikes", old)
+
+
+@pytest.mark.parametrize("folder", ["spikes", "state"])
+def test_verify_fails_for_a_run_that_was_copied_in_and_lacks_a_part(lab: Lab, folder: str) -> None:
+    old = ROOT / "crates/cli/tests/old_stores/format-6/parent"
+    overwrite(lab, 1)
+    shutil.copytree(old, lab.store, ignore=shutil.ignore_patterns("run-log"), dirs_exist_ok=True)
+    [name] = retired_in("store")
+    ranvier("verify", "store")
+    max(lab.store.glob(f"{folder}/*/{name}*")).unlink()
+    done = call("verify", "store", "--json")
+    assert (done.returncode, [it["run"] for it in json.loads(done.stdout)["damaged_retired_runs"]]) == (
+        1,
+        [name],
+    )
+    # Only its own release computes an old run's state.
+    assert call("verify", "store", "--repair").returncode == (folder == "state")
+
+
+def test_verify_checks_a_list_that_a_script_has_given_after_its_last_step() -> None:
+    model, ends = rv.Model(), np.arange(40)
+    cells = model.add_population("E", 40)
+    model.connect(cells, cells, rv.FromArrays(ends, ends, 1.0 + ends), delay=1)
+    pq.write_table(pa.table({"source": ends, "target": ends, "weight": 2.0 + ends}), "later.parquet")
+    with rv.Simulation(model, "store", threads=1, progress=False) as simulation:
+        simulation.run(2)
+        first = set(Path("store/connection-lists").iterdir())
+        model.set("projections.0.rule", rv.FromParquet("later.parquet"))
+    [later] = set(Path("store/connection-lists").iterdir()) - first
+    ranvier("verify", "store")
+    later.unlink()
+    done = call("verify", "store")
+    assert (done.returncode, later.name in done.stderr) == (1, True), done.stderr
+    ranvier("verify", "store", "--repair")
+    Path("later.parquet").unlink()
+    ranvier("run", "store", "--out", "store", "--duration", 4, "--threads", 1)
+
+
+def test_a_run_that_has_only_its_header_is_not_saved_as_a_folder_without_a_run(lab: Lab) -> None:
+    lab.run(pair(20), duration_ms=1)
+    for name in "log", "log-copies", "spikes", "state":
+        shutil.rmtree(lab.store / name)
+    shutil.rmtree(lab.store / "provenance")
+    with pytest.raises(rv.RanvierError, match="nothing to copy yet"):
+        rv.open("store").save("backup")
+    assert not Path("backup").exists()

@@ -123,6 +123,8 @@ def test_a_sweep_gets_its_finished_runs_back_and_extends_none() -> None:
     before = stored_files(store)
     with says("returned as it is"):
         assert not sweep(40)
+    with says("returned as it is"):
+        assert not sweep(20)
     assert "only a release of numerics version 8" in sweep(50)
     assert stored_files(store) == before
 

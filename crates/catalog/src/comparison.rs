@@ -53,7 +53,7 @@ impl Comparison {
         let entries =
             [json!(CatalogEntry::at(&stores[0]).await?), json!(CatalogEntry::at(&stores[1]).await?)];
         let mut fields = differing(&entries);
-        fields.retain(|name, _| name != "store" && name != "written_unix_ms");
+        fields.retain(|name, _| !["store", "run_id", "written_unix_ms"].contains(&name.as_str()));
         let latest = [
             stores[0].model_in_force(&logs[0], Step::MAX).await?,
             stores[1].model_in_force(&logs[1], Step::MAX).await?,

@@ -32,6 +32,8 @@ pub enum Choice {
 pub struct Resumption {
     /// For the user.
     pub warnings: Vec<String>,
+    /// One more warning, if the run has gone further than was asked for.
+    pub surplus: Option<String>,
     /// Whether the run has our end, although no launch had asked for it. The launch has to note that it has.
     pub has_unasked_end: bool,
 }
@@ -133,15 +135,15 @@ impl Experiment {
         if committed > until && has_unasked_end && self.overwrite && !self.takes_any_past {
             return Err(Error::Different(vec![format!("it has come to {} ms", ms(committed))]));
         }
-        if committed > until && (has_unasked_end || self.change_at.is_none()) {
-            warnings.push(format!(
+        let surplus = (committed > until && (has_unasked_end || self.change_at.is_none())).then(|| {
+            format!(
                 "the store already holds {} ms of this run, and keeps all of it; its first {} ms are what was asked \
                  for here",
                 ms(committed),
                 ms(until)
-            ));
-        }
-        Ok(Choice::Resume(Resumption { warnings, has_unasked_end }))
+            )
+        });
+        Ok(Choice::Resume(Resumption { warnings, surplus, has_unasked_end }))
     }
 
     /// The retired run that has most of our steps, if that is more than the current one `has`. One that was removed does not count.

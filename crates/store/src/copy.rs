@@ -28,6 +28,12 @@ impl Store {
         // The listing comes before the log is read, so nothing in it belongs to a later epoch or a later record.
         let listed = self.objects_by_run().await?.remove(&run).unwrap_or_default();
         let mut history = self.of_run(run).indexed_log().await?;
+        // A copy has no run log, and without one a run counts only from its first record on.
+        if history.records() == 1 {
+            return Err(StoreError::Refused(format!(
+                "the run in {self} has not begun to simulate, so it has nothing to copy yet"
+            )));
+        }
         let Some(last_state) = self.copy_last_state(&mut history, folder).await? else { return Ok(false) };
         let named = self.of_run(run).named_keys(&history).await?;
         let records = (1..history.records()).flat_map(|it| [record_key(run, it), record_copy_key(run, it)]);

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join;
-use ranvier_model::{Digest, RunInputs, Step};
+use ranvier_model::{Digest, Model, Network, RunInputs, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -13,7 +13,7 @@ use crate::layout::{INPUTS, PROVENANCE, bare};
 use crate::log::digest_of_model;
 use crate::mending::Twins;
 use crate::seal::{seal, unseal};
-use crate::{BackendError, Result, RunId, Store};
+use crate::{BackendError, LogSummary, Result, RunId, Store};
 
 /// All that a script has given its run after the last step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -100,6 +100,16 @@ impl Store {
         unseal(&bytes).map_err(|why| {
             BackendError::Permanent(format!("{key} {why}; run the script again, which writes it anew")).into()
         })
+    }
+
+    /// The network of any model that a script has left the run of `log` with. Only that model names its newest connection lists.
+    /// Last inputs that cannot be read give none, and [`Store::verify`] reports those by themselves.
+    pub async fn last_network(&self, log: &LogSummary) -> Result<Option<Network>> {
+        let model = match self.all_last_inputs(log.run(), log.committed()).await {
+            Err(error) if error.is_transient() => return Err(error),
+            last => last.ok().and_then(|last| last.model),
+        };
+        Ok(model.and_then(|tree| Model::deserialize(tree).ok()?.check_for_reading().ok()))
     }
 
     /// Only the weights and the spikes among that.

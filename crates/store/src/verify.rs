@@ -124,7 +124,11 @@ impl Store {
         damage.extend(wrong_checkpoints);
         damage.extend(self.hidden_damage(log).await?);
         damage.extend(self.damaged_secret(header.id).await?);
-        damage.extend(self.verify_lists(header, &audit.lists()).await?);
+        let mut lists = audit.lists();
+        for list in self.last_network(log).await?.iter().flat_map(|network| network.lists()) {
+            lists.extend((!lists.contains(&list.id)).then_some(list.id));
+        }
+        damage.extend(self.verify_lists(header, &lists).await?);
         damage.extend(self.verify_windows(log, workers).await?);
 
         // What the log no longer names may have been collected meanwhile, and is no loss.

@@ -280,8 +280,8 @@ impl SweepRequest {
             if start.is_ok() {
                 return Ok(());
             }
-            let own = (fork.start(), fork.parent.map(|it| (it.meaning.or(it.fingerprint), it.digest)));
-            if *origin.get_or_insert(own) != own {
+            let Some(own) = fork.parent else { continue };
+            if !origin.get_or_insert_with(|| own.clone()).is_same_state_as(&own) {
                 return Err(Error::Refused(format!(
                     "these runs began from different states of {}, which is no longer there to tell the right one; make it again",
                     parent.store

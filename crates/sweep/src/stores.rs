@@ -38,7 +38,8 @@ impl Sweep {
             let choice = experiment.choose(&store, Some(&log), log.committed()).await?;
             experiment.overwrite = !matches!(choice, Choice::Resume(_));
         }
-        let Resumption { warnings, has_unasked_end } =
+        // A row ends at the sweep's duration, so it needs no warning that its run has gone further.
+        let Resumption { warnings, has_unasked_end, .. } =
             match experiment.choose(&store, Some(&log), end).await? {
                 Choice::Resume(resumption) => resumption,
                 _ => return mark_to_overwrite(run, &store, sources).await,
@@ -51,8 +52,7 @@ impl Sweep {
             _ = store.note_asked_end(log.run(), end).await;
         }
         _ = store.note_latest_end(&log, end).await;
-        let warnings = warnings.into_iter().filter(|_| log.committed() == end);
-        warnings
+        (warnings.into_iter())
             .chain(self.offer_note(&store, &log).await)
             .for_each(|warning| on_event(run.warning(warning)));
         Ok(RunState::Finished)

@@ -78,6 +78,8 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     faults.extend(current.as_ref().and_then(|it| it.fault(&args.store)));
     let mut damaged_retired_runs = Vec::new();
     for RetiredRun { id, kept, .. } in retired_runs().await? {
+        // A run that was put back from a backup is unchecked too, but it has to be whole.
+        let kept = if kept == Kept::Unchecked && !store.was_trimmed(id).await? { Kept::Whole } else { kept };
         let fault = match check_run(&store.of_run(id), args.repair, kept).await {
             Ok((findings, log)) => {
                 if let Some(shortfall) = ranvier_epoch::shortfall(&log) {
@@ -126,7 +128,7 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
     }
     let mut verification = store.verify().await?;
     let is_old = verification.log.header().numerics != ranvier_run::NUMERICS_VERSION;
-    // The store does not claim to have all parts of an unchecked run, and lacks some if its `restore` was cut short.
+    // A trimmed run whose `restore` was cut short is unchecked, and lacks some parts.
     let is_lacking = |it: &mut Damage| {
         kept == Kept::Unchecked
             && it.content.is_computed()

@@ -265,6 +265,7 @@ fn a_comparison_says_what_differs_and_from_when() {
     let diff = |other: &str| lab.json(&format!("diff a {other}"));
 
     let same = diff("same");
+    assert!(same["fields"].get("run_id").is_none(), "{same}");
     assert_eq!(
         (&same["spikes"], &same["model"], &same["rates_hz"]),
         (&json!({"are": "identical"}), &json!([]), &json!({}))

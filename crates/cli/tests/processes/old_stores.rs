@@ -175,6 +175,12 @@ fn the_refusal_to_extend_an_old_run_prints_the_command_that_forks_it() {
                 ["parent-continued", "fork"].map(|it| lab.stdout(&format!("{results} {it}")));
             assert_eq!(ours, theirs, "{results} of format {format}");
         }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let [ours, theirs] = ["parent-continued", "fork"].map(|it| {
+            let store = ranvier_store::Store::open(lab.path(it).to_str().unwrap()).unwrap();
+            runtime.block_on(store.header()).unwrap().unwrap().parent.unwrap()
+        });
+        assert!(ours.is_same_state_as(&theirs), "a sweep could not have both forks of format {format}");
         let status = lab.status("parent-continued");
         assert_eq!([&status["numerics"], &status["parent_numerics"]], [10, numerics]);
         assert!(lab.stdout("status parent-continued").contains(&format!("10 (its parent had {numerics})")));

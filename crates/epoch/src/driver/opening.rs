@@ -303,6 +303,7 @@ impl<'a, S> Opening<'a, S> {
         let Self { store, experiment, settings, host, .. } = self;
         let network = &experiment.network;
         let mut warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
+        warnings.extend(resumption.surplus);
         check_rate_limit(store, &log, network, settings.until, settings.verdicts).await?;
         if log.committed() >= settings.until {
             // Whoever may only read a store still gets its results.

@@ -39,6 +39,9 @@ pub async fn repair(
             let network = ModelSource::of_run(store, header, change)?.model.check_for_reading()?;
             store.repair_lists(header.id, &network).await?;
         }
+        if let Some(network) = store.last_network(log).await? {
+            store.repair_lists(header.id, &network).await?;
+        }
     }
     if let Some(lost) = damage.iter().find(|damage| damage.content == PartContent::Inputs) {
         return Err(Error::Refused(format!(

@@ -25,6 +25,14 @@ impl ParentRun {
         })
     }
 
+    /// Whether the `other` fork began from the same state. Two releases may give one history two meanings, and two spellings
+    /// of it have two fingerprints, so either digest will do.
+    pub fn is_same_state_as(&self, other: &Self) -> bool {
+        (self.state.end, self.digest) == (other.state.end, other.digest)
+            && (self.fingerprint == other.fingerprint
+                || self.meaning.is_some() && self.meaning == other.meaning)
+    }
+
     /// Whether the run of `log` in `store` has the history that is described here, as far as it has come.
     pub async fn is_run(&self, store: &Store, log: &LogSummary) -> Result<bool> {
         let step = self.state.end;

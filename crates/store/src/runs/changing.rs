@@ -145,7 +145,13 @@ impl Store {
             trimmed.for_each(|it| it.kept = Kept::Unchecked);
             Ok(())
         };
-        let earlier = self.earlier_runs(self.change_runs(reopen).await?.tip).await?;
+        self.change_runs(reopen).await?;
+        self.was_trimmed(run).await
+    }
+
+    /// Whether an earlier release has trimmed a retired `run` since it was last whole. Only such a run may rightly lack parts.
+    pub async fn was_trimmed(&self, run: RunId) -> Result<bool> {
+        let earlier = self.earlier_runs(self.runs().await?.tip).await?;
         let mut fates = earlier.iter().rev().map(|runs| runs.kept_of(run));
         Ok(fates.find(|&kept| kept != Some(Kept::Unchecked)) == Some(Some(Kept::Trimmed)))
     }
