@@ -160,9 +160,8 @@ def test_verify_checks_a_list_that_a_script_has_given_after_its_last_step() -> N
 
 def test_a_run_that_has_only_its_header_is_not_saved_as_a_folder_without_a_run(lab: Lab) -> None:
     lab.run(pair(20), duration_ms=1)
-    for name in "log", "log-copies", "spikes", "state":
+    for name in "log", "log-copies", "state", "provenance":
         shutil.rmtree(lab.store / name)
-    shutil.rmtree(lab.store / "provenance")
     with pytest.raises(rv.RanvierError, match="nothing to copy yet"):
         rv.open("store").save("backup")
     assert not Path("backup").exists()

@@ -30,9 +30,7 @@ impl Store {
         let mut history = self.of_run(run).indexed_log().await?;
         // A copy has no run log, and without one a run counts only from its first record on.
         if history.records() == 1 {
-            return Err(StoreError::Refused(format!(
-                "the run in {self} has not begun to simulate, so it has nothing to copy yet"
-            )));
+            return Err(StoreError::NotBegun(self.to_string()));
         }
         let Some(last_state) = self.copy_last_state(&mut history, folder).await? else { return Ok(false) };
         let named = self.of_run(run).named_keys(&history).await?;

@@ -113,6 +113,9 @@ pub enum StoreError {
         "the deletion has stopped, since a copy of the run was put into {0} meanwhile; check it with `ranvier verify {0}`"
     )]
     PutBack(String),
+    /// The run in the store at this location has only its header, and so cannot be copied.
+    #[error("the run in {0} has not begun to simulate, so it has nothing to copy yet")]
+    NotBegun(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
     #[error(
         "the log record {key} {why}; restore it from a backup or run again into a new store, unless `ranvier verify --repair` mends it"
