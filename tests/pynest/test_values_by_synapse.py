@@ -192,3 +192,10 @@ def test_single_weights_of_a_rule_are_set_once_its_state_has_been_read(both: Bot
     nest.ResetKernel()
     with pytest.raises(nest.Unsupported, match="read it once before setting them"):
         script(nest, reads_first=False)
+
+
+def test_a_few_values_give_projections_in_their_order_so_that_old_stores_resume(nest: Any) -> None:
+    cells, alphas = nest.Create("iaf_psc_exp", 5), [1.2, 0.8, 1.0, 0.9, 1.1]
+    nest.Connect(cells, cells, "one_to_one", {"synapse_model": "stdp_synapse", "alpha": np.array(alphas)})
+    nest.Simulate(1.0)
+    assert [it["params"]["alpha"] for it in nest.get_run().model.to_dict()["projections"]] == sorted(alphas)

@@ -47,6 +47,12 @@ def set_values(network: Network, rows: Ints, values: Mapping[str, Floats]) -> No
             table.kind[rows[at[some]]] = table.number_of(kind.with_values(firsts))
 
 
+def are_too_many(network: Network, kind: Kind, values: Mapping[str, Floats]) -> bool:
+    """Tell whether new synapses with these values of their own become one kind, not one for each set."""
+    listable = _listable(network, kind) if values and not network.has_run else []
+    return _are_many([it for name, it in values.items() if name in listable])
+
+
 def merge_kinds(network: Network) -> None:
     """Make one kind of many that differ only in their numbers, as those that a loop has connected or set."""
     table, families = network.table, defaultdict[Kind, list[int]](list)

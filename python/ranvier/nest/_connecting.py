@@ -222,7 +222,13 @@ def _columns(
             except ModelError:
                 arrays[name] = evaluate(value, sites)[kept]
     weight, delay = (arrays.pop(name, synapse.values[name]) for name in ("weight", "delay"))
-    params = {name: arrays.pop(name) for name in list(arrays) if name not in OF_EVERY_SYNAPSE}
+    params = {name: it for name, it in arrays.items() if name not in OF_EVERY_SYNAPSE}
+    if params and _by_row.are_too_many(
+        network, synapse.kind(drawn_by_ranks | dict.fromkeys(arrays, 0)), params
+    ):
+        arrays = {name: it for name, it in arrays.items() if name not in params}
+    else:
+        params = {}
     common = drawn_by_ranks | {name: synapse.model.defaults[name] for name in params}
     kinds: Any = np.empty(len(next(iter(arrays.values()))), np.int32) if arrays else None
     for rows in groups(*arrays.values()) if arrays else ():
