@@ -277,6 +277,7 @@ class Model(Contents):
 
         A matrix, of NumPy or SciPy, has a row for each target and a column for each source, as in NEST.
         So `connect(E, I, weight=W, delay=1)` makes a synapse from `E[j]` to `I[i]` unless `W[i, j]` is 0.
+        A sparse matrix of delays or other values needs an entry for each synapse.
 
         Args:
             source: The presynaptic neurons: a population, a part like `E[:50]`, or a union like `E + I`.

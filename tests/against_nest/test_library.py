@@ -263,7 +263,7 @@ def test_iaf_psc_alpha_multisynapse(tmp_path: Path) -> None:
 
 
 def test_aeif_psc_delta_clopath(tmp_path: Path) -> None:
-    """A clamp ends with a substep. If it lasts only a step or two, that one's length differs from NEST's."""
+    """A clamp ends with a substep. `ranvier.nest` warns of one so short that this differs from NEST's."""
     variants: list[Json] = [
         {"I_e": 1000},
         {"I_e": 2500, "t_ref": 2, "t_clamp": 1.25},

@@ -199,3 +199,10 @@ def test_spaces_around_a_value_do_not_keep_a_node_out_of_a_set() -> None:
     Path("lgn.csv").write_text("node_type_id , pop_name , model_type\n1 , on , virtual\n")
     configure(inputs={"lgn": INPUT | {"node_set": {"pop_name": "on"}}})
     assert simulated() == AS_BUILT
+
+
+@pytest.mark.parametrize(("delay", "arrival"), [(1.005, 11), (1.015, 11.01), (1.025, 11.02), (0.155, 10.16)])
+def test_a_delay_halfway_between_two_steps_is_rounded_as_in_nest(delay: float, arrival: float) -> None:
+    Path("edges.csv").write_text(f"edge_type_id delay\n1 {delay}\n")
+    configure(run={"tstop": 50.0, "dt": 0.01})
+    assert simulated()[0] == (arrival, 0)

@@ -142,6 +142,15 @@ DOUBTFUL: list[tuple[Change, str]] = [
     (clamp(node_set={"node_id": []}, amp=1e4), 'input "clamp": node_set: this node set is empty'),
     (clamp(node_set={"model_type": ["point_neuron", "Point"]}), "no node has the model_type 'Point'"),
     (config(reports={"v": REPORT | {"dt": 0.25}}), "0.25 ms is no whole number of steps"),
+    (config(reports={"v": REPORT | {"dt": 0.4}, "w": REPORT | {"dt": 0.6}}), "recorded every 0.2 ms"),
+    (dataset("v1.h5", "nodes/v1/0/dynamics_params/C_m", [250.0] * 2), "single nodes count, where PointNet"),
+    (
+        dataset("edges.h5", f"{EDGES}/0/dynamics_params/delay", [2.0] * 2),
+        "single edges count, where PointNet",
+    ),
+    (dataset("edges.h5", f"{EDGES}/delay", [2.0] * 2), "beside the groups counts, where PointNet"),
+    (dataset("edges.h5", f"{EDGES}/edge_group_index", [1, 0]), "values an edge has, where PointNet"),
+    (clamp(node_set={"population": "v1", "node_type_id": 1}), "selects a type, where PointNet"),
 ]
 
 
@@ -156,7 +165,8 @@ def test_what_is_left_out_is_pointed_out(change: Change, message: str) -> None:
 def test_two_inputs_may_share_a_file_and_one_may_be_a_trial_of_several() -> None:
     write_spikes("spikes.h5", lgn=[10.0, 20.0], second_trial=[30.0, 40.0])
     configure(inputs={"first": INPUT, "second": INPUT | {"population": "second_trial"}})
-    assert simulated() == [*AS_BUILT, (32, 0), (42, 1)]
+    with pytest.warns(UserWarning, match="adds to an earlier input.*where PointNet"):
+        assert simulated() == [*AS_BUILT, (32, 0), (42, 1)]
 
 
 WRONG: list[tuple[Change, str]] = [

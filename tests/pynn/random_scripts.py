@@ -170,8 +170,7 @@ class Script:
         sim, random = self.sim, self.random
         pre, post = self.view(random.choice([*self.cells, self.cue])), self.view(random.choice(self.cells))
         kind, shape = random.randrange(4), (pre.size, post.size)
-        # NEST's backend gives `w_max` the wrong sign for an inhibitory conductance.
-        is_inhibitory = random.random() < 0.4 and not (kind > 1 and post.conductance_based)
+        is_inhibitory = random.random() < 0.4
         receptor = "inhibitory" if is_inhibitory else "excitatory"
         strong = self.strong(post, receptor)
         pairs = sorted({tuple(map(random.randrange, shape)) for _ in range(6)})
@@ -231,9 +230,6 @@ class Script:
         match kind:
             case -1:
                 name, (low, high) = random.choice(list(LATER.items()))
-                # NEST has scaled a spike that arrives just now by the old time constant.
-                if name != "v_rest" and isinstance(cells.celltype, self.sim.IF_curr_alpha):
-                    return
                 (view := self.view(cells)).set(**{name: self.value(low, high, view.size)})
             case 0:
                 (view := self.view(cells)).set(**self.parameters(view.size))

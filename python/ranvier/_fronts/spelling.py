@@ -38,6 +38,14 @@ def nearest_steps(ms: ArrayLike, step_ms: float) -> NDArray[np.float64]:
     return np.asarray(np.floor(steps + 0.5 + np.clip(1e-15 * steps, 1e-9, 1e-3)))
 
 
+def delay_steps(ms: ArrayLike, step_ms: float, tics_per_ms: float = 1000.0) -> NDArray[np.float64]:
+    """Round delays to whole steps. NEST's arithmetic decides about those that lie halfway between two."""
+    tics = round(step_ms * tics_per_ms)
+    # NEST takes only a whole number of tics for a step.
+    step_ms = tics / tics_per_ms if abs(tics - step_ms * tics_per_ms) <= 1e-6 else step_ms
+    return np.floor(np.asarray(ms, np.float64) * (1 / step_ms) + 0.5)
+
+
 def refractory_period(ms: ArrayLike, step_ms: float) -> Any:
     """Spell one for each neuron. NEST rounds it to microseconds before it rounds it up to steps."""
     given, on_grid = np.asarray(ms, np.float64), nearest_steps(ms, step_ms) * step_ms

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from ranvier._clock import Clock
-from ranvier._fronts.spelling import mixed
+from ranvier._fronts.spelling import delay_steps, mixed
 from ranvier.nest import _parameters
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Catalog
@@ -207,8 +207,8 @@ class Network:
         return origin + start, origin + stop
 
     def nearest_steps(self, ms: Any) -> Any:
-        """Round delays. NEST's arithmetic decides about those that lie halfway between two steps."""
-        return np.floor(ms * (1 / (self.tics_per_step / self.tics_per_ms)) + 0.5)
+        """Round delays as NEST does."""
+        return delay_steps(ms, self.dt, self.tics_per_ms)
 
     def delay_steps(self, ms: Any) -> Any:
         """Return delays in steps, and note that connections have them."""

@@ -22,6 +22,7 @@ from ranvier.pynn import guards
 from ranvier.pynn.cells import *
 from ranvier.pynn.composed import *
 from ranvier.pynn.control import *
+from ranvier.pynn.differences import DifferenceWarning
 from ranvier.pynn.distributions import NativeRNG
 from ranvier.pynn.electrodes import ACSource, DCSource, NoisyCurrentSource, StepCurrentSource
 from ranvier.pynn.populations import Assembly, Population, PopulationView

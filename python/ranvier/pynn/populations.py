@@ -15,7 +15,7 @@ from pyNN.parameters import LazyArray, ParameterSpace, simplify
 from ranvier._fronts.spelling import by_neuron, part
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree
-from ranvier.pynn import blocks, files, simulator
+from ranvier.pynn import blocks, differences, files, simulator
 from ranvier.pynn.recording import Recorder
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
@@ -104,6 +104,7 @@ class Cells:
         for name, array in values.items():
             self.whole.parameters[name][self.indices] = array
         simulator.state.note_values()
+        differences.check_parameters(self, values, is_new=False, has_run=simulator.state.step > 0)
 
     def initialize(self, **initial_values: Any) -> None:
         """Set variables now, and for the start of each later segment."""
@@ -128,6 +129,7 @@ class Cells:
 
     def _set_cell_initial_value(self, cell: ID, variable: str, value: float) -> None:
         cell.as_view().initialize(**{variable: value})
+        differences.Difference.CELL_VALUE.report()
 
     def _set_cell_position(self, cell: ID, position: Any) -> None:
         super()._set_cell_position(cell, in_unit("a position", position, None))  # type: ignore[misc]
@@ -178,6 +180,7 @@ class Population(Cells, common.Population):
         is_taken = any(it.name == self.label for it in state.populations)
         self.name = f"{self.label} ({len(state.populations)})" if is_taken else str(self.label)
         state.populations.append(self)
+        differences.check_parameters(self, self.parameters, is_new=True, has_run=False)
 
     def _set_positions(self, positions: Any) -> None:
         super()._set_positions(in_unit("a position", positions, None))
@@ -193,6 +196,7 @@ class Population(Cells, common.Population):
             at_rest = self.parameters.get(self.celltype.derived_variables[variable])
             if state.step > 0 or at_rest is None or np.any(values != at_rest[indices]):
                 refuse(f"setting {variable}", "It follows from the cell's parameters and its earlier spikes.")
+        differences.check_variable(variable, values)
         merged = np.zeros(self.size)
         if variable in self.initial_values:
             merged[:] = self.initial_values[variable].evaluate()

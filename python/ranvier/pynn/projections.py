@@ -15,9 +15,9 @@ from pyNN.space import Space
 from pyNN.standardmodels.base import check_weights
 
 from ranvier._clock import Clock
-from ranvier._fronts.spelling import mixed, nearest_steps
+from ranvier._fronts.spelling import delay_steps, mixed
 from ranvier._tree import given
-from ranvier.pynn import native_projections, simulator
+from ranvier.pynn import differences, native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
@@ -77,6 +77,7 @@ class Projection(common.Projection):
         if len(self.wiring.inputs()) > 1:
             self.set_column("weight", self.wiring.table.columns["weight"])
         self.state.projections.append(self.wiring)
+        differences.check_projection(self)
 
     def __len__(self) -> int:
         self.state.has_shown_draws |= bool(self.wiring.rule and not self.wiring.rule.is_count_exact)
@@ -99,6 +100,8 @@ class Projection(common.Projection):
         except BaseException:
             vars(self.wiring).update(vars(before))
             raise
+        if "A_plus" in attributes and "A_minus" not in attributes:
+            differences.Difference.NEW_A_PLUS.report()
 
     def column(self, name: str) -> NDArray[Any]:
         """Return a parameter as it is now, or the indices of one end, for each row of the table."""
@@ -306,7 +309,7 @@ class Projection(common.Projection):
             if self._has_weights_of_one_sign and not self.post.conductance_based:
                 check_weights(array, self)
         if name == "delay":
-            steps = nearest_steps(array, dt)
+            steps = delay_steps(array, dt)
             if not np.all(steps >= 1):
                 raise errors.ConnectionError(
                     f"A delay of {array.min()} ms rounds to no step of {dt} ms, and PyNN's are at least one. "

@@ -14,6 +14,7 @@ from pyNN import recording
 from ranvier._fronts.spelling import part
 from ranvier._tree import Tree
 from ranvier.pynn import blocks, files, simulator
+from ranvier.pynn.differences import Difference
 from ranvier.pynn.units import in_unit
 
 
@@ -96,9 +97,13 @@ class Recorder(recording.Recorder):
 
     def _reset(self) -> None:
         simulator.state.is_edited = True
+        if simulator.state.step:
+            Difference.RECORDED_AGAIN.report()
 
     def _clear_simulator(self) -> None:
         """The store keeps everything. PyNN has moved the time from which it is read."""
+        if simulator.state.step and any(cells for it, cells in self.recorded.items() if it.name != "spikes"):
+            Difference.CLEARED.report()
 
     def store_to_cache(self, annotations: dict[str, Any] | None = None) -> None:
         """Keep the segment that ends. PyNN would drop all of it after a `clear`, even what was run since."""

@@ -112,6 +112,8 @@ class Segment:
     def run_until(self, time: float, model: Model | None, inputs: list[Input]) -> None:
         """Go on to this time with these `inputs`, and with a new `model` if the network was edited."""
         edits = None
+        if model and self.time > 0:
+            inputs = [*inputs, *self._slopes_to_keep(model)]
         if model and self.time == 0:
             self._simulations = [segments.begin(model.copy(), self._store, self._options, self._built)]
         elif model and (self._with_room or self._is_closed):
@@ -137,6 +139,20 @@ class Segment:
             simulation.advance(time - simulation.time)
         else:
             simulation.run_until(time)
+
+    def _slopes_to_keep(self, model: Model) -> list[Input]:
+        """Unlike NEST's, an `iaf_psc_alpha` would scale a spike that has just arrived by a new `tau_syn`."""
+        changed = [
+            (name, f"dI_syn_{kind}")
+            for name, it in self._latest._entries.items()
+            for kind in (("ex", "in") if it["model"] == "iaf_psc_alpha" else ())
+            if it["params"][f"tau_syn_{kind}"] != model._entries[name]["params"][f"tau_syn_{kind}"]
+        ]
+
+        def read(after: Callable[[int], Simulation]) -> list[Input]:
+            return [partial(_keep_values, *it, after(0).get(*it)) for it in changed]
+
+        return self.ahead({}, read) if changed and self._is_closed else read(lambda _: self._simulations[-1])
 
     def ahead(self, changes: Changes, read: Callable[[Callable[[int], Simulation]], _Found]) -> _Found:
         """Let something `read` the network after more steps, whose rising numbers it names.
@@ -263,6 +279,12 @@ class Segment:
             if any(neuron in neurons for neuron in run.variables.get(variable, [])):
                 samples = run.samples(variable, population, start, stop)
                 yield _indices(samples, run, population), samples
+
+
+def _keep_values(population: str, name: str, values: NDArray[np.float64], simulation: Simulation) -> None:
+    """Give a variable these values again, in those neurons in which it has others now."""
+    if len(others := np.flatnonzero(simulation.get(population, name) != values)):
+        simulation.model.populations[population][others].set({name: values[others]})
 
 
 def _steps_taken(fork: Simulation) -> int:

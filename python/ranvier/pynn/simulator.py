@@ -21,6 +21,7 @@ from ranvier._tree import Tree
 from ranvier.errors import UsageError
 from ranvier.launch import fixed
 from ranvier.model import Model
+from ranvier.pynn import differences
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
 from ranvier.pynn.protocols import CurrentSource, Population
@@ -70,7 +71,7 @@ class State(common.control.BaseState):
         # The shortest and the longest that any synapse has had.
         self._delay_extremes: list[float] = []
         self.lists, self.files, self.streams = Lists(), Files(), Streams(self.seed)
-        self.segment_counter, self._has_run = -1, False
+        self.segment_counter, self._has_run, self._has_changed = -1, False, False
         # Whether the script has read synapses or results that follow the seed, and has given any value since.
         self.has_shown_draws = self._may_follow_draws = False
         self.reset()
@@ -117,6 +118,8 @@ class State(common.control.BaseState):
         self.running = True
         while self.step < until:
             if self.step == 0:
+                is_longer = isinstance(self._delay_limits[0], str) and self.steps_of(self.min_delay) > 1
+                differences.check_first_run(self.populations, has_longer_min_delay=is_longer)
                 self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
             stops = [it.next_change() for it in self.current_sources]
             for transit in self.translation.transits.values():
@@ -180,6 +183,9 @@ class State(common.control.BaseState):
     def note_values(self) -> None:
         """Note that the script gives the model some. It may have worked them out from what it has read."""
         self.is_edited, self._may_follow_draws = True, self.has_shown_draws
+        if self.step and not self._has_changed:
+            self._has_changed = True
+            differences.Difference.CHANGE.report()
 
     def note_delays(self, delays: NDArray[np.float64]) -> None:
         """Note that synapses have these delays. As in NEST, the limits that they widen never narrow again."""

@@ -12,7 +12,7 @@ from pyNN.errors import InvalidParameterValueError
 from pyNN.standardmodels import synapses
 
 from ranvier._tree import Tree
-from ranvier.pynn import simulator
+from ranvier.pynn import differences, simulator
 from ranvier.pynn.distributions import Shared, native_value
 from ranvier.pynn.protocols import Population
 from ranvier.pynn.unsupported import refuse
@@ -114,6 +114,7 @@ class STDPMechanism(Synapse, synapses.STDPMechanism):
             )
         if name in ("A_plus", "A_minus") and np.any(values < 0):
             refuse("STDP with a negative A_plus or A_minus", "Both are sizes, so give 0 or more.")
+        differences.check_learning(name, values)
 
     def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
         """Return NEST's names for it."""

@@ -146,7 +146,7 @@ def _add_neurons(
     record: dict[str, Mask] = {}
     for variable, neurons in ((it.variable.text(), it.neurons[own]) for it in wanted):
         record[variable] = record.get(variable, neurons) | neurons
-    interval = min(it.interval for it in traces) if record else None
+    interval = traces[0].interval if record else None
     try:
         return model.add_population(*kind, params, initial=initial, record=record, record_interval=interval)
     except ModelError as error:
@@ -220,4 +220,10 @@ def _traces(reports: Entry, ignore: Collection[str], node_sets: NodeSets, dt: fl
             warn(f"{entry}: {interval:g} ms is no whole number of steps, so each step is recorded")
             interval = dt
         traces += [_Trace(it, chosen, interval) for it in entry["variable_name"].one_or_more()]
+    if len(steps := {round(it.interval / dt) for it in traces}) > 1:
+        # A store has one grid for the samples of a variable. This one has all that any report asks for.
+        shortest = min(it.interval for it in traces)
+        common = shortest if math.gcd(*steps) == min(steps) else round(math.gcd(*steps) * dt, 9)
+        warn(f"{reports}: their intervals differ, so all are recorded every {common:g} ms")
+        return [it._replace(interval=common) for it in traces]
     return traces

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ranvier._fronts.spelling import delay_steps, nearest_steps
 from ranvier.activity import _optional
 from ranvier.errors import ModelError
 from ranvier.model import Model
@@ -22,7 +23,7 @@ from ranvier.sonata._config import Config, Entry
 from ranvier.sonata._csv import as_numbers, first_that_is_no_id
 from ranvier.sonata._hdf5 import OWN_PARAMETER
 from ranvier.sonata._nodes import Nodes
-from ranvier.sonata._places import warn, within
+from ranvier.sonata._places import warn, warn_of_pointnet, within
 from ranvier.sonata._types import Rows
 
 if TYPE_CHECKING:
@@ -68,6 +69,12 @@ def connect(
                     model.connect(source, target, listed, receptor=int(receptor) or None)
 
 
+def _as_in_nest(delays: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
+    """Put those delays on the grid that NEST rounds down from a half step. The model would round them up."""
+    steps = delay_steps(delays, dt)
+    return np.where(steps == nearest_steps(delays, dt), delays, steps * dt)
+
+
 @cache
 def _has_ports(neuron_model: str) -> bool:
     """Whether a model's receptors go by number, and not by the sign of a weight."""
@@ -100,6 +107,8 @@ class _Edges:
             elif name not in _PARAMETERS:
                 problem = f'"{name}" in dynamics_params is not supported; only delay and receptor_type are'
                 raise ModelError(f"{place}: {rows.label}: {problem}")
+        if any(it.removeprefix(OWN_PARAMETER) in _PARAMETERS for it in own):
+            warn_of_pointnet(rows.file, "the dynamics_params of single edges count", "ignores them")
 
     def synapses(self, dt: float, functions: Mapping[str, WeightFunction]) -> tuple[DataFrame, str]:
         """Return the model-wide `source` and `target`, `weight`, `delay` and `receptor`, and their files."""
@@ -108,7 +117,7 @@ class _Edges:
         delay, receptor = self._delays(dt), self._receptors(ends["target"])
         weight = self._weights(ends, delay, functions)
         table = _optional("pandas").DataFrame(
-            {**ends, "weight": weight, "delay": delay, "receptor": receptor}
+            {**ends, "weight": weight, "delay": _as_in_nest(delay, dt), "receptor": receptor}
         )
         # NEST's parrot does not repeat what arrives at its port 1, so such a synapse does nothing.
         is_parrot = (self._nodes.models == "parrot_neuron").to_numpy()
@@ -161,7 +170,7 @@ class _Edges:
         default = round(math.ceil(_NEST_DEFAULT_DELAY_MS / dt - 1e-9) * dt, 9)
         of_file = self._of_file["delay"].number() if "delay" in self._of_file else default
         delays = self._own("delay", self._rows.numbers("delay", of_file))
-        if (is_too_short := (delays != 0) & (delays / dt + 1e-9 < 0.5)).any():
+        if (is_too_short := (delays != 0) & (delay_steps(delays, dt) < 1)).any():
             at = int(is_too_short.argmax())
             steps = "is negative" if delays[at] < 0 else f"rounds to 0 steps of {dt:g} ms"
             problem = f"the delay of {delays[at]:g} ms {steps}; give at least {dt:g} ms, or exactly 0"

@@ -16,7 +16,7 @@ from ranvier._tree import Tree
 from ranvier.activity import _optional
 from ranvier.errors import ModelError
 from ranvier.sonata._csv import first_that_is_no_id
-from ranvier.sonata._places import warn
+from ranvier.sonata._places import warn, warn_of_pointnet
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -118,6 +118,8 @@ def rows(population: Any, kind: Kind) -> DataFrame:
     known = {*own, f"{kind}_group_id", f"{kind}_group_index"}
     others = {name: it for name, it in _datasets(population).items() if name not in known}
     own |= {name: _values(it) for name, it in others.items() if it.shape == (count,)}
+    if kind == "edge" and "delay" in own:
+        warn_of_pointnet(population.file.filename, "the delay beside the groups counts", "ignores it")
 
     parts, by_id = [], {name: it for name, it in groups(population).items() if name.isdigit()}
     has_groups = any(it.isdigit() for it in population)
@@ -128,6 +130,9 @@ def rows(population: Any, kind: Kind) -> DataFrame:
             refuse(population, f'has no group "{group_id}", which its {kind}_group_id names; add it')
         chosen = np.flatnonzero(group_ids == group_id)
         columns = _group_columns(by_id[str(group_id)], places[chosen], kind)
+        if kind == "edge" and columns and (places[chosen] != np.arange(len(chosen))).any():
+            ours = "edge_group_index says which values an edge has"
+            warn_of_pointnet(population.file.filename, ours, "may take them in their order")
         parts.append(
             pd.DataFrame({name: _cells(it) for name, it in columns.items() if name not in own}, chosen)
         )

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from ranvier.sonata._config import Config, Entry, read_json
 from ranvier.sonata._nodes import Nodes
-from ranvier.sonata._places import warn
+from ranvier.sonata._places import warn, warn_of_pointnet
 
 Mask = NDArray[np.bool_]
 
@@ -65,6 +65,8 @@ class NodeSets:
         attribute = {"populations": "population", "node_ids": "node_id"}.get(attribute, attribute)
         if attribute not in self._nodes:
             wanted.refuse(f'no node has the attribute "{attribute}"')
+        if attribute == "node_type_id":
+            warn_of_pointnet(wanted, "this selects a type", "ignores the condition")
         values = wanted.one_or_more()
         for it in values:
             if not isinstance(it.value, str | int | float):

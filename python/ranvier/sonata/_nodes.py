@@ -18,6 +18,7 @@ from ranvier.errors import ModelError
 from ranvier.sonata import _types
 from ranvier.sonata._config import Config
 from ranvier.sonata._hdf5 import OWN_PARAMETER
+from ranvier.sonata._places import warn_of_pointnet
 from ranvier.sonata._types import Rows
 
 if TYPE_CHECKING:
@@ -63,6 +64,7 @@ class NodeType:
             )
         if own := [it for it in self.rows.table.columns if it.startswith(OWN_PARAMETER)]:
             files.append(self.rows.file)
+            warn_of_pointnet(self.rows.file, "the dynamics_params of single nodes count", "ignores them")
         for key in (it.removeprefix(OWN_PARAMETER) for it in own):
             values[key] = self._by_neuron(OWN_PARAMETER + key, values.get(key))
         initial = {key: values.pop(key) for key in list(values) if key in _VARIABLES}

@@ -35,6 +35,11 @@ def warn(message: str) -> None:
     _text.warn(message, stacklevel=level)
 
 
+def warn_of_pointnet(place: object, ours: str, theirs: str) -> None:
+    """Warn where a circuit gets what SONATA defines, and PointNet would do something else."""
+    warn(f"{place}: {ours}, where PointNet {theirs}")
+
+
 def read_text(path: Path) -> str:
     """Read a table or a JSON file."""
     try:

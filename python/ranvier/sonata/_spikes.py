@@ -15,7 +15,7 @@ from ranvier.sonata._config import Entry
 from ranvier.sonata._csv import Table
 from ranvier.sonata._node_sets import NodeSets
 from ranvier.sonata._nodes import Nodes
-from ranvier.sonata._places import warn
+from ranvier.sonata._places import warn, warn_of_pointnet
 
 MODULES = "sonata", "h5", "hdf5", "csv"
 _MILLISECONDS = "ms", "msec", "millisecond", "milliseconds"
@@ -41,6 +41,8 @@ class Trains:
         self._nodes, self._node_sets = nodes, node_sets
         self.by_neuron: list[list[float]] = [[] for _ in range(len(nodes.table))]
         self.files: dict[str, None] = {}
+        # The populations that have an input.
+        self._fed: set[str] = set()
         # By file and population: the spikes that an input has passed over, and which some input has played.
         self._passed_over: dict[tuple[Path, str], _Spikes] = {}
         self._played: set[tuple[Path, str]] = set()
@@ -57,6 +59,9 @@ class Trains:
             )
         path, populations = files[0].existing_file(), list(self._nodes.table["population"][chosen].unique())
         self.files[str(path)] = None
+        if self._fed.intersection(populations):
+            warn_of_pointnet(entry, "this adds to an earlier input of its population", "plays that one twice")
+        self._fed.update(populations)
         for population, spikes in self._spikes_of(populations, path, entry).items():
             neurons = self._nodes.neurons(population, spikes.node_ids)
             is_kept = (neurons >= 0) & chosen[neurons]
