@@ -69,6 +69,5 @@ A late `Connect` now depends only on the spikes of the last `min_delay`. Recorde
 
 ## What is left
 
-- Which synapse `connections[3]` is, and the order of a recorder's spikes, differ in silence. Each value still comes with its own source and target.
+- Which synapse `connections[3]` is differs in silence. Each value still comes with its own source and target.
 - A script that has read the targets and then gives a list by position, such as `np.linspace`, is not refused. The guarantees state that limit.
-- In large layers, edges and half steps are searched for around only some nodes. What a search misses there is only NEST's error of rounding.

@@ -8,7 +8,7 @@
 
 **Fix.** Both fronts mark it once the script gives any value after it has read or counted random synapses. Nobody can tell whether that value stems from them, so it is taken to. Reading alone, and recording spikes afterwards, mark nothing.
 
-**What is left.** A store of numerics 7 has no record of what its script drew or read. Values that a script works out from spikes or samples are not marked either: they count as its input.
+**What is left.** A store of numerics 7 has no record of what its script drew or read. Values that a script works out from spikes or samples were [marked later](other-seeds-repeated-a-scripts-own-draws.md).
 
 **Test.** `test_the_model_of_a_store_refuses_a_seed_that_would_repeat_its_draws` in `tests/pynn/test_seeds.py`, and the last test of `tests/pynest/test_seeds.py`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** An assignment to a part of a population still overrules a swept value for that part, as its author may well mean.
+An assignment to a part of a population was [refused later](a-swept-value-was-overruled.md).
