@@ -31,6 +31,8 @@ class NeuronModel:
         refractory: How long it is refractory, or the condition under which it stays so.
         fires_while_refractory: Whether the threshold is tested even then.
         receptors: For each name, what a spike does, as in `{"ampa": "g += weight"}`.
+        ordered_receptors: The names of those that take each weight as it was passed on, one after the other.
+        keeps_tiny_values: Whether a variable that decays below 1e-50 is kept from becoming 0.
         nmda_receptor: The name of a receptor that saturates for each source, like NMDA in `iaf_bw_2001`.
         initial: The statements that set the state at time 0. Other variables begin at 0.
         update: Statements that are run in every step, before the threshold is tested.
@@ -51,7 +53,7 @@ class NeuronModel:
     threshold: str | None = None
     reset: str | None = None
     refractory: str | float | None = None
-    # The three flags are off unless given. crates/equations/src/definition.rs says for each what
+    # The flags are off unless given. crates/equations/src/definition.rs says for each what
     # it gains, why it is off, when to turn it on, and its entry in the journal.
     fires_while_refractory: bool | None = None
     receptors: Mapping[str, str] | None = None
@@ -66,6 +68,8 @@ class NeuronModel:
     spike_count: str | None = None
     requires: str | None = None
     weights: Mapping[str, float] | None = None
+    ordered_receptors: Sequence[str] | None = None
+    keeps_tiny_values: bool | None = None
 
     def __post_init__(self) -> None:
         self.to_tree()
@@ -100,6 +104,7 @@ class SynapseModel:
         post_delays: By how much later still it sees variables of the target, as in `V_m_post = 5*ms`.
         weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
         lazy: Whether `on_post` waits for the source's next spike, as in NEST, even if `w` is read or set.
+        has_weight: `False` if `w` means nothing to a reader. It can then be neither read nor set.
         pairing_times: The parameters that are time constants of a lazy model, which then waits for ever.
         initial: The statements that set the variables at time 0. Others begin at 0.
         requires: Conditions that the parameters must meet, one on each line.
@@ -122,6 +127,7 @@ class SynapseModel:
     # crates/equations/src/synapse/mod.rs says what it gains, why it is off, and when to turn it on.
     lazy: bool | None = None
     pairing_times: str | None = None
+    has_weight: bool | None = None
     initial: str | None = None
     requires: str | None = None
 

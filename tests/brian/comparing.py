@@ -18,6 +18,8 @@ def run_script(text: str, device: str = "ranvier", **options: Any) -> Values:
     brian2.prefs.codegen.target = "numpy"
     brian2.set_device(device, **({"threads": 1} | options if device == "ranvier" else {}))
     brian2.defaultclock.dt = 0.1 * brian2.ms
+    # A script in which each object has a clock of its own would find the time of the last script there.
+    brian2.defaultclock.set_interval(0 * brian2.ms, 0 * brian2.ms)
     brian2.start_scope()
     brian2.magic_network.schedule = None
     brian2.seed(1)
@@ -44,16 +46,20 @@ def outcome_of(text: str, device: str = "ranvier", **options: Any) -> Values:
     return arrays_of(variables) | seen | {"t": np.array(brian2.defaultclock.t_)}
 
 
-def assert_same(ours: Values, brians: Values) -> None:
-    """Times and indices have to be equal to the bit, and other numbers but for rounding."""
+def assert_same(ours: Values, brians: Values, *, is_exact: bool = False) -> None:
+    """Times and indices have to be equal to the bit. So have other numbers if it `is_exact`."""
     assert ours.keys() == brians.keys()
     for name, expected in brians.items():
-        if expected.dtype.kind != "f" or name.rpartition(".")[2] in ("t", "lastspike", "lastupdate"):
+        if (
+            is_exact
+            or expected.dtype.kind != "f"
+            or name.rpartition(".")[2] in ("t", "lastspike", "lastupdate")
+        ):
             np.testing.assert_array_equal(ours[name], expected, name, strict=True)
         else:
             assert ours[name].shape == expected.shape, name
-            # The engine sets what has decayed below 1e-50 to 0.
-            tolerance = max(1e-8 * np.abs(expected).max(initial=0), 1e-50)
+            # The engine sets subnormal numbers to 0.
+            tolerance = max(1e-8 * np.abs(expected).max(initial=0), 1e-300)
             np.testing.assert_allclose(ours[name], expected, rtol=0, atol=tolerance, err_msg=name)
 
 

@@ -46,14 +46,34 @@ CONNECTIONS = [
 ]
 
 
-class Script:
-    """Writes one, which `str` gives."""
+class Writer:
+    """Writes a script, which `str` gives."""
+
+    def __init__(self, seed: int) -> None:
+        self.random, self.lines = Random(seed), ["seen = []"]
+
+    def __str__(self) -> str:
+        return "\n".join(self.lines)
+
+    def add(self, *lines: str) -> None:
+        self.lines += lines
+
+    def pick(self, *choices: object) -> Any:
+        return self.random.choice(choices)
+
+    def maybe(self, chance: float) -> bool:
+        return self.random.random() < chance
+
+
+class Script(Writer):
+    """Leaky neurons, with all that can act on them or watch them."""
 
     # What a subclass adds to the input of each group, and to its equations.
     more_input, more_equations = "", ""
 
     def __init__(self, seed: int) -> None:
-        self.random, self.lines = Random(seed), ["seen = []", "tau = 6*ms"]
+        super().__init__(seed)
+        self.add("tau = 6*ms")
         self.groups: list[str] = []
         self.sources: list[str] = []
         self.synapses: list[str] = []
@@ -70,18 +90,6 @@ class Script:
         for nth in range(self.pick(0, 0, 0, 1, 2)):
             self.operation(f"operation{nth}")
         self.runs()
-
-    def __str__(self) -> str:
-        return "\n".join(self.lines)
-
-    def add(self, *lines: str) -> None:
-        self.lines += lines
-
-    def pick(self, *choices: object) -> Any:
-        return self.random.choice(choices)
-
-    def maybe(self, chance: float) -> bool:
-        return self.random.random() < chance
 
     def part(self, group: str) -> str:
         return group + str(self.pick("", "", "", "[:4]", "[2:]", "[1:5]"))

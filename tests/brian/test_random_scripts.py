@@ -10,6 +10,7 @@ from tools.simulators.thresholds import move_thresholds
 
 from .comparing import assert_as_in_brian, assert_same, outcome_of, run_script
 from .coupled_scripts import CoupledScript
+from .exact_scripts import ExactScript
 from .random_scripts import Script
 
 SEEDS = range(*map(int, os.environ.get("BRIAN_SEEDS", "0:40").split(":")))
@@ -27,6 +28,13 @@ def test_it_does_so_too_with_synapses_that_act_in_every_step(seed: int) -> None:
     print(text := str(CoupledScript(seed)))
     layout: dict[str, Any] = {"ranks": 3, "placement": "interleaved"} if seed % 4 == 0 else {}
     assert_as_in_brian(text, **layout)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_circuit_without_leak_has_brians_bits(seed: int) -> None:
+    print(text := str(ExactScript(seed)))
+    layout: dict[str, Any] = {"ranks": 3, "threads": 2, "placement": "interleaved"} if seed % 8 == 0 else {}
+    assert_same(outcome_of(text, **layout), outcome_of(text, "runtime"), is_exact=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) // 2])

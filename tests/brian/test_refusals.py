@@ -14,8 +14,8 @@ CONNECTED = "; S.connect()"
     ("line", "words"),
     [
         (
-            "S = Synapses(G, G, 'w : 1', on_pre='v = w'); S.connect(n=5); S.w = 'i'",
-            "w differs between synapses",
+            "S = Synapses(G, G, 'w : 1', on_pre='v = w*v + i'); S.connect(n=5); S.w = 'i/2'",
+            "differs between synapses",
         ),
         ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v = w')" + CONNECTED, "can only add"),
         ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v += w*v')" + CONNECTED, "cannot read it"),
@@ -50,7 +50,10 @@ CONNECTED = "; S.connect()"
         ("H = NeuronGroup(1, 'dy/dt = 1/ms : 1', dtype=np.float32)", "single precision"),
         ("H = NeuronGroup(1, 'dy/dt = log(y - 1)/ms : 1', method='euler')", "y became NaN"),
         ("S = Synapses(G, G, 'w : 1', on_pre='w = log(w - 1)')" + CONNECTED, "w became NaN"),
-        ("S = Synapses(G, G, 'w : 1', on_pre='x += w; w = 9*w + 1'); S.connect(); run(19*ms)", "clip"),
+        (
+            "S = Synapses(G, G, 'w : 1', on_pre='x += 1/w; w *= 2')" + CONNECTED,
+            "adds to its target is infinite",
+        ),
         ("run(1*ms, report=lambda *_: stop())", "network_operation"),
         ("M = StateMonitor(G, 'v', True, dt=0.123*ms)", "whole multiple"),
         ("M = SpikeMonitor(G, when='start')", "before the threshold"),

@@ -150,3 +150,11 @@ def test_a_parameter_can_be_infinite_or_huge() -> None:
     assert_as_in_brian(f"""{GROUP}
 G.y = [np.inf, -np.inf, 1e30, 0, 1, 2, 3, 4]; G.run_regularly("x = 1/(1 + exp(-y)) + int(y > 1e29)")
 run(3*ms); G.y = 0""")
+
+
+@pytest.mark.parametrize("learning", ["a", "z"])
+def test_each_pathway_that_learns_has_its_own_place_and_its_own_spikes(learning: str) -> None:
+    assert_as_in_brian(f"""{GROUP}
+S = Synapses(G, G, "w : 1", on_pre=dict({learning}="w += 0.1", b="y += w", c="y *= 0.5", d="y -= w/3")){WIRED}
+S.{learning}.delay = S.b.delay = S.c.delay = S.d.delay = 2*ms
+S.{learning}.active = False; run(6*ms); S.{learning}.active = True; run(4*ms)""")

@@ -13,9 +13,6 @@ import pytest
 # For each constant, the values that put a small script on its other side, or on both.
 THRESHOLDS: dict[str, tuple[float, ...]] = {
     "brian2._expressions._LONGEST_TERM": (0, 6),
-    "brian2._receptors._LISTED_EXPONENTS": (1, 4),
-    "brian2._receptors._MOST_EXACT_MAGNITUDES": (0, 100),
-    "brian2._receptors._SHARED_EXPONENTS": (1, 12),
     "brian2._rules._FEWEST_IN_A_RULE": (1,),
     "brian2._running._MOST_STEPS_OWED": (1, 7),
     "brian2._synapse_monitors._FEWEST_TRACED": (2, math.inf),
@@ -50,9 +47,8 @@ THRESHOLDS: dict[str, tuple[float, ...]] = {
 
 # Beyond these a call is refused, so no other code computes a result.
 REFUSALS = {
-    "brian2._bounds._EVENTS_EXPECTED",
-    "brian2._bounds._ROOM_TO_GROW",
     "brian2._expressions._MOST_COUNTED",
+    "brian2._integers.EXACT",
     "brian2._schedule._MOST_SUBDIVISIONS",
     "brian2._static._MOST_LAYERS",
     "nest._parameters._MOST_REDRAWS",

@@ -116,7 +116,9 @@ fn distorts_list(network: &Network, projection: &Projection, quantum: f64) -> Re
     else {
         return Ok(false);
     };
-    if list.contents()?.lightest_weight.is_none_or(|lightest| lightest >= FEWEST_QUANTA * quantum) {
+    if projection.ends_on_ordered_receptor()
+        || list.contents()?.lightest_weight.is_none_or(|lightest| lightest >= FEWEST_QUANTA * quantum)
+    {
         return Ok(false);
     }
     let neurons = network.populations[projection.target].neurons.clone();

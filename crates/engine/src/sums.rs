@@ -1,9 +1,10 @@
 //! Synaptic input, summed in fixed point so that the order of arrival cannot change a bit.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use ranvier_model::Receptor;
+use ranvier_model::{NeuronId, Receptor, Step};
 use ranvier_wiring::MOST_NEURONS;
 
 /// With at most one event for so many neurons, going to their targets is quicker than going through all sums.
@@ -20,6 +21,24 @@ pub struct Destination {
     pub first_place: usize,
 }
 
+/// A spike for an [ordered receptor](ranvier_equations::Definition::ordered_receptors) of the neuron at a `place` in a block.
+#[derive(Clone, Copy)]
+pub struct OrderedSpike {
+    pub place: u32,
+    pub receptor: u32,
+    pub delay: Step,
+    pub source: NeuronId,
+    pub weight: f64,
+}
+
+impl OrderedSpike {
+    /// Orders those that reach a neuron in one step. The one with the longest delay was fired first.
+    #[inline(always)]
+    pub fn turn(&self) -> (u32, Reverse<Step>, NeuronId) {
+        (self.receptor, Reverse(self.delay), self.source)
+    }
+}
+
 /// The input of one block in one step: a count of quanta for each receptor and neuron.
 #[derive(Default)]
 pub struct Sums {
@@ -30,6 +49,8 @@ pub struct Sums {
     receptors: usize,
     /// For each receptor, the places that were added to, and whether those are all. They are listed while they are few.
     added: Vec<(Vec<u32>, bool)>,
+    /// The spikes that bring ordered receptors a weight of their own. The sums count them too.
+    pub(crate) ordered: Vec<OrderedSpike>,
     /// The synaptic events that were added, with the early ones.
     pub events: u64,
     /// The input with a delay of 0, which acts at the beginning of the step. It is all zeros unless it `has_early`.
@@ -138,6 +159,7 @@ impl Sums {
 
     pub(crate) fn clear(&mut self) {
         self.lines.fill(CacheLine([0; 8]));
+        self.ordered.clear();
         self.take_early().into_iter().for_each(Self::clear);
     }
 

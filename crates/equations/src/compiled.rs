@@ -32,6 +32,8 @@ pub struct Compiled {
     /// The numbers of those that take their spikes one by one. All spikes at such a receptor need the same weight, its
     /// [`Slot::SpikeWeight`], so that the sum of the weights tells how many there are.
     pub per_spike_receptors: Vec<usize>,
+    /// Those among them that are [ordered](Definition::ordered_receptors). Their sums count the spikes, whose weights may differ.
+    pub ordered_receptors: Vec<usize>,
     /// The variables, and then the subexpressions that follow from the state and the parameters.
     pub recordables: Vec<Recordable>,
     /// What the parameters must meet.
@@ -119,6 +121,9 @@ impl Definition {
             receptor_texts: system.receptors.iter().map(|receptor| receptor.text).collect(),
             per_spike_receptors: (0..system.receptors.len())
                 .filter(|&nth| system.receptors[nth].is_per_spike)
+                .collect(),
+            ordered_receptors: (0..system.receptors.len())
+                .filter(|&nth| system.receptors[nth].is_ordered)
                 .collect(),
             recordables: recordables.collect(),
             requirements: requirements.collect(),

@@ -71,6 +71,11 @@ impl Stdp {
 }
 
 impl Projection {
+    /// See [`Stdp::ends_on_ordered_receptor`].
+    pub fn ends_on_ordered_receptor(&self) -> bool {
+        self.stdp().is_some_and(|stdp| stdp.ends_on_ordered_receptor)
+    }
+
     /// Whether its synapses are all visited before each step of their targets.
     pub fn has_step_pass(&self) -> bool {
         self.stdp().is_some_and(|it| it.passes().step.is_some())

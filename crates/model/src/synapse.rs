@@ -46,6 +46,8 @@ pub struct Stdp {
     pub deliver_steps: Option<Step>,
     /// Whether their targets are sources of spikes, which take no input. The synapses then only learn.
     pub ends_on_sources: bool,
+    /// Whether what they pass on goes to an [ordered receptor](ranvier_equations::Definition::ordered_receptors), and so to no sum.
+    pub ends_on_ordered_receptor: bool,
     /// If not, the weights stay as they were loaded or drawn.
     pub is_learning: bool,
     /// What is kept of the weights as time passes.
@@ -105,6 +107,8 @@ pub struct SynapseEquations {
     pub is_built_in: bool,
     /// The longest of its `pairing_times`, if it names any. Its synapses then wait for their source however long that takes.
     pub pairing_ms: Option<f64>,
+    /// If not, its `w` means nothing to a reader, and cannot be read or set.
+    pub(crate) has_weight: bool,
 }
 
 /// What is recorded, read or set of a synapse. Any variable goes the way of the weight, and stands in its place there.

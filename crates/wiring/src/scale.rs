@@ -31,8 +31,9 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
     let projections = || incoming.iter().map(|&index| &network.projections[index]);
     for projection in projections() {
         wanted = wanted.min(coarsest_quantum(projection));
-        if let Some(list) =
-            projection.rule.list().filter(|it| it.has_weights && !network.past.has_coarse_sums)
+        if !projection.ends_on_ordered_receptor()
+            && let Some(list) =
+                projection.rule.list().filter(|it| it.has_weights && !network.past.has_coarse_sums)
             && let Some(lightest) = list.contents()?.lightest_weight
         {
             wanted = wanted.min(lightest / QUANTA_FOR_SEVEN_DIGITS);
@@ -70,13 +71,21 @@ fn input(network: &Network, projection: &Projection, indegree: f64, heaviest: f6
         return (1.0, heaviest);
     }
     let most_spikes = network.populations[projection.source].most_spikes_a_step();
-    let heaviest = projection.stdp().map_or(heaviest, |stdp| stdp.w_max().abs());
+    let heaviest = match projection.stdp() {
+        _ if is_only_counted(projection) => 1.0,
+        Some(stdp) if stdp.ends_on_ordered_receptor => heaviest_at_start(projection).max(1.0),
+        Some(stdp) => stdp.w_max().abs(),
+        None => heaviest,
+    };
     let greatest_factor = if projection.slots.is_empty() { 1.0 } else { SpikeFactor::GREATEST };
     (indegree * f64::from(most_spikes), heaviest * greatest_factor)
 }
 
 /// The largest quantum with which a projection's weights still follow their distribution.
 pub fn coarsest_quantum(projection: &Projection) -> f64 {
+    if is_only_counted(projection) {
+        return 1.0;
+    }
     let weight = &projection.weight;
     // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight. Those that it begins
     // with must keep their digits too, however heavy its assignments make them.
@@ -87,7 +96,7 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
     let heaviest = heaviest(projection, projection.heaviest_named());
     let for_constant = for_initial.min(heaviest / QUANTA_FOR_SEVEN_DIGITS);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
-    match weight {
+    let coarsest = match weight {
         // Weights that are learnt from 0 are taken to come to 1 (mV, pA or nS), unless their bound is lower.
         _ if heaviest == 0.0 => projection
             .stdp()
@@ -105,7 +114,8 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
             (light / 50.0).min(for_spread.max(light / QUANTA_FOR_SEVEN_DIGITS))
         }
         _ => for_spread.max(for_constant),
-    }
+    };
+    if projection.ends_on_ordered_receptor() { coarsest.min(1.0) } else { coarsest }
 }
 
 /// The greatest magnitude of a weight for which the sums of a static projection's targets have room.
@@ -131,6 +141,11 @@ fn heaviest_at_start(projection: &Projection) -> f64 {
         None => (InverseCdf::RAREST, 1.0),
     };
     margin * projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
+}
+
+/// Whether the scale concerns only the number of its spikes. Initial weights that are not listed are multiples of the quantum.
+fn is_only_counted(projection: &Projection) -> bool {
+    projection.ends_on_ordered_receptor() && projection.rule.list().is_some_and(|list| list.has_weights)
 }
 
 fn has_weight_formula(projection: &Projection) -> bool {

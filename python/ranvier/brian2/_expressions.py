@@ -17,7 +17,8 @@ from brian2.utils.stringtools import get_identifiers
 
 from ranvier.brian2._code import BUILT_IN, parse
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._terms import Program, Term, choice, form, number
+from ranvier.brian2._integers import as_type, checked, lose_bits, type_of
+from ranvier.brian2._terms import Program, Term, choice, form, number, unit_for
 
 # The engine takes expressions of a limited length, so longer parts get names.
 _LONGEST_TERM = 40
@@ -48,6 +49,7 @@ class Translator:
     Attributes:
         temporaries: The terms for the code's temporary variables and subexpressions so far.
         neurons: Those for which the code runs, if that is a subgroup.
+        known: Gives the term for any part of an expression that need not be worked out in the run.
     """
 
     def __init__(
@@ -57,46 +59,58 @@ class Translator:
         self._variables, self._draws_by_spike = runner.codeobj.variables, draws_by_spike
         self._is_shared = False
         self.temporaries: dict[str, Term] = {}
+        self._types = {it.var: np.dtype(it.dtype) for it in runner.codeobj.statements if it.op == ":="}
         self.neurons: range | None = None
+        self.known: Callable[[str], Term | None] | None = None
 
     def assigned_by(self, statement: Any) -> Term:
         """Return the value that a `Statement` gives its variable."""
         value = self.right_side(statement)
         if statement.inplace:
-            old = self.name(statement.var)
+            old = self.term(parse(statement.var))
             value = _operation(statement.op[:-1], old, value)
-        if statement.dtype is bool or np.dtype(statement.dtype).kind == "b":
-            return value if statement.op == ":=" and value.is_whole else form("{} != 0", value, is_whole=True)
-        if np.dtype(statement.dtype).kind in "iu" and not value.is_whole:
-            return form("int({})", value, is_whole=True)
-        return value
+        if statement.op == ":=":
+            self._types[statement.var] = type_of(parse(statement.expr), self._type_of)
+        is_typed = statement.op == ":=" and value.is_whole
+        return value if is_typed else as_type(statement.dtype, value, self._program)
 
     def right_side(self, statement: Any) -> Term:
         """Return the expression of a `Statement`."""
         self._is_shared = statement.scalar
+        if self.known and (known := self.known(statement.expr)):
+            return known
         cases = statement.boolean_simplified_expressions
         if not statement.used_boolean_variables or len(statement.used_boolean_variables) > 1:
             return self.term(parse(statement.expr))
         # Brian has simplified it for both values of a boolean, which keeps functions of constants constant.
         [condition] = statement.used_boolean_variables
         true, false = (self.term(parse(cases[((condition, it),)])) for it in (True, False))
-        return choice(self.name(condition), true, false)
+        return choice(self.term(parse(condition)), true, false)
 
     def name(self, name: str) -> Term:
         """Return what a name stands for."""
         if name in self.temporaries:
             return self.temporaries[name]
         if isinstance(constant := self._variables.get(name), Constant):
+            if lose_bits(constant.value):
+                raise refusal(self._runner, f"{name} has more than 53 bits", "make it a float, or smaller")
             return number(constant.value)
         return self._read(name)
 
     def term(self, node: ast.expr) -> Term:
         """Translate an expression."""
-        term = self._whole_term(node)
+        term = (self.known and self.known(ast.unparse(node))) or self._whole_term(node)
         if term.draws and self._draws_by_spike:
             return term
         is_named = term.draws or term.size > _LONGEST_TERM
         return self._program.named(term, is_shared=self._is_shared) if is_named else term
+
+    def _type_of(self, name: str) -> Any:
+        if name in self._types:
+            return self._types[name]
+        variable = self._variables[name]
+        is_plain = isinstance(variable, Constant) and type(variable.value) is int
+        return None if is_plain else np.dtype(variable.dtype)
 
     def _whole_term(self, node: ast.expr) -> Term:
         match node:
@@ -109,7 +123,9 @@ class Translator:
                 is_whole = term.is_whole or isinstance(operator, ast.Not)
                 return form(_OPERATORS[type(operator)] + "{}", term, is_whole=is_whole)
             case ast.BinOp(left, operator, right):
-                return _operation(_OPERATORS[type(operator)], self.term(left), self.term(right))
+                term = _operation(_OPERATORS[type(operator)], self.term(left), self.term(right))
+                may_grow = isinstance(operator, ast.Add | ast.Sub | ast.Mult | ast.Pow)
+                return checked(term, type_of(node, self._type_of), self._program) if may_grow else term
             case ast.Compare(left, [comparison], [right]):
                 template = f"{{}} {_OPERATORS[type(comparison)]} {{}}"
                 return form(template, self.term(left), self.term(right), is_whole=True)
@@ -134,10 +150,21 @@ class Translator:
             raise refusal(self._runner, f"{name}() is written in Python or C, which ranks cannot run", fix)
         if name in ("rand", "randn"):
             return self._draw(name)
-        if name == "int" and arguments[0].is_whole:
-            return arguments[0]
-        is_whole = name in ("int", "floor", "ceil", "sign", "timestep")
-        return form(f"{name}({', '.join('{}' for _ in arguments)})", *arguments, is_whole=is_whole)
+        if name == "int":
+            is_boolean = (dtype := type_of(nodes[0], self._type_of)) is None or dtype.kind == "b"
+            return (
+                arguments[0]
+                if is_boolean and arguments[0].is_whole
+                else as_type(np.int32, arguments[0], self._program)
+            )
+        if name == "timestep" and arguments[0].text == "inf":
+            problem = "an infinite time has no number of steps, so Brian's result depends on the CPU"
+            raise refusal(self._runner, problem, 'give a finite one, or refractory="True" for one spike only')
+        is_whole = name in ("floor", "ceil", "sign", "timestep")
+        term = form(f"{name}({', '.join('{}' for _ in arguments)})", *arguments, is_whole=is_whole)
+        # The time since a spike is finite, and is worked out for each neuron in each step.
+        is_checked = name == "timestep" and "t" not in get_identifiers(ast.unparse(nodes[0]))
+        return checked(term, np.int64, self._program) if is_checked else term
 
     def _draw(self, function: str) -> Term:
         self._program.draws = True
@@ -149,7 +176,8 @@ class Translator:
         # Brian rounds the time to a fraction of the samples' interval that is finer than a step.
         parts = max(int(2 ** np.ceil(np.log2(8 / self._runner.group.clock.dt_ * array.dt))), 1)
         row = form("floor(floor({} / {} + 0.5) / {})", time, array.dt / parts, parts)
-        return form(f"{self._program.table(array)}({{}}*ms{', {}' * len(column)})", row, *column)
+        value = form(f"{self._program.table(array)}({{}}*ms{', {}' * len(column)})", row, *column)
+        return value if (unit := unit_for(array.values)) == 1 else form("{} * {}", value, unit)
 
     def _binomial(self, function: Any) -> Term:
         # Only the function that samples it for NumPy knows its parameters.

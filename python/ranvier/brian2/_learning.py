@@ -14,7 +14,7 @@ without the dendritic step. They are *prompt*: they take all spikes at the end o
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from ranvier.brian2._code import OWN, SOURCE, TARGET, clock_of
 from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator
+from ranvier.brian2._integers import lose_bits
 from ranvier.brian2._populations import Population
 from ranvier.brian2._schedule import Timeline, ticks_between
 from ranvier.brian2._tasks import OF_SYNAPSE_MODELS, Kind, Task
@@ -32,6 +33,14 @@ from ranvier.brian2._wiring import Wiring
 from ranvier.equations import SynapseModel
 
 
+class Passed(NamedTuple):
+    """The `amount` that a statement of a `pathway` adds to the target's variable with this `name`."""
+
+    pathway: Task
+    name: str
+    amount: Term
+
+
 class LearningRule:
     """The tasks of one `Synapses` object that run in its synapses.
 
@@ -39,13 +48,13 @@ class LearningRule:
         source: The population that they begin at.
         target: The one that they end on.
         changing: The arrays that the engine or the script changes in the course of the run.
-        deaf: For so many of Brian's steps the spikes of the source do nothing.
+        deaf: By the name of a pathway, for how many of Brian's steps it does nothing.
 
     Attributes:
         before: The tasks for spikes of the source.
         state: The engine's name for each array that it changes.
         initial: The first values of each of the engine's variables: one number, an array, or a distribution.
-        passed: For each array of the target, what a spike adds to it.
+        passed: What a spike adds to the target, with one item for each such statement.
         probes: For each monitor, the engine's variables that hold what it last saw.
     """
 
@@ -56,16 +65,19 @@ class LearningRule:
         target: Population,
         timeline: Timeline,
         changing: set[Any],
-        deaf: int,
+        deaf: dict[str, int],
     ) -> None:
         self._wiring, self._timeline, self._synapses = wiring, timeline, wiring.synapses
         self._ends, self._changing = {SOURCE: source, TARGET: target}, changing
+        self._deaf = deaf
         schedule, self.program = timeline.schedule, Program()
         # The engine wants a variable of this name, and clips it. So none of Brian's can be that.
         self.program.declare("w")
         self.state: dict[Any, str] = {}
         self.initial: dict[str, Any] = {}
-        self.passed: dict[Any, Term] = {}
+        # The engine's name for each array that a synapse holds, by how it is indexed.
+        self._names: dict[tuple[Any, str], str] = {}
+        self.passed: list[Passed] = []
         self.probes: dict[Task, dict[str, str]] = {}
         self._sums: list[str] = []
         self._passes_read_source = False
@@ -77,7 +89,7 @@ class LearningRule:
         events = [it for it in self.tasks if it.kind is Kind.LEARNING]
         self.before, after = ([it for it in events if it.prepost == side] for side in ("pre", "post"))
         self._sides = sides_of_traces(events, wiring, schedule)
-        self._on_pre = self._statements(self.before, 0, deaf)
+        self._on_pre = self._statements(self.before, 0)
         self._on_post = self._statements(after, -self._dendritic_steps)
         passes = [it for it in self.tasks if it not in events]
         self._update = self._statements(
@@ -93,11 +105,18 @@ class LearningRule:
         return bool(self._sums)
 
     def synapse_model(
-        self, name: str, passed: Term | None, from_weights: dict[str, str], *, with_sums: bool
+        self,
+        name: str,
+        passed: Term | None,
+        from_weights: dict[str, str],
+        given: list[str],
+        *,
+        with_sums: bool,
     ) -> SynapseModel:
-        """Return a model that passes on a term, which has to lie between -1 and 1.
+        """Return a model that passes on a term.
 
-        `from_weights` has the variables whose first values follow from the projection's weights.
+        `from_weights` has the variables whose first values follow from the projection's weights, or from the
+        parameters that it is `given`.
         """
         equations, initial = self.program.equations + self._sums * with_sums, []
         alike = {held: number(it).text for held, it in self.initial.items() if not differ(it)}
@@ -114,8 +133,12 @@ class LearningRule:
             "initial": initial,
         }
         parts: dict[str, Any] = {key: "\n".join(it) for key, it in lines.items()}
-        parts |= {"periodic": self._periodic, "params": self.program.params, "weights": {"min": -1, "max": 1}}
-        return SynapseModel(name, "\n".join(equations), **{key: it for key, it in parts.items() if it})
+        parts |= {"periodic": self._periodic, "params": self.program.params | dict.fromkeys(given, 0)}
+        # The sums of the target have room for all that may go to them, and should spare their digits.
+        parts |= {} if self.passed else {"weights": {"min": -1, "max": 1}}
+        return SynapseModel(
+            name, "\n".join(equations), has_weight=False, **{key: it for key, it in parts.items() if it}
+        )
 
     def delay_keys(self, delay: int) -> dict[str, Any]:
         """Return the keys of a projection for a delay of so many of Brian's steps."""
@@ -148,11 +171,12 @@ class LearningRule:
             "statements": "\n".join(statements),
         }
 
-    def _statements(self, tasks: list[Task], offset: int, deaf: int = 0) -> list[str]:
+    def _statements(self, tasks: list[Task], offset: int) -> list[str]:
         """Return statements that run tasks, in the step whose index is the synapse's own plus an `offset`."""
         index = form("t_in_timesteps + {}", offset) if offset else Term("t_in_timesteps")
         values: dict[str, Term] = {}
         for task in tasks:
+            deaf = self._deaf.get(task.name, 0)
             gate = self.program.named(
                 self._timeline.gate(self.program.named(index), task.phase, task.clock, deaf)
             )
@@ -202,8 +226,8 @@ class LearningRule:
             elif code.indices[name] == OWN:
                 values[present(name).text] = self.program.named(translator.assigned_by(statement))
             else:
-                array, term = code.variables[name], translator.right_side(statement)
-                self.passed[array] = form(f"{{}} {statement.op[0]} {{}}", self.passed.get(array, 0), term)
+                amount = form(statement.op[0] + "{}", translator.right_side(statement))
+                self.passed.append(Passed(task, name, amount))
         return translator.temporaries
 
     def _present(self, task: Task, name: str, held: str = "") -> Term:
@@ -222,22 +246,36 @@ class LearningRule:
             self._passes_read_source |= end == SOURCE and task.kind is not Kind.LEARNING
             text = self._ends[end].present(array, task).text
             return Term(f"{text}_pre" if end == SOURCE else f"{text}_post", is_whole=is_whole)
-        held = held or (f"{array.name}_" if end == OWN else f"of_neuron_{name}_")
+        held = held or self._name_of(array, index, is_own=end == OWN)
         if held not in self.initial:
             self._wiring.fixed |= set() if is_changing else {array}
             values = self._drawn_first(array) or self._wiring.values(array, index)
             sizes = values.extremes if isinstance(values, Distribution) else values
+            if lose_bits(sizes):
+                raise refusal(self._synapses, f"{array.name} has more than 53 bits", "make it a float")
             if not is_changing and not differ(values):
                 return number(values)
             if not np.isfinite(sizes).all() or (is_changing and np.dtype(array.dtype) == np.float32):
-                problem = f"{name} is infinite, NaN, or of single precision"
+                problem = f"{array.name} is infinite, NaN, or of single precision"
                 raise refusal(self._synapses, problem, "give it finite values of the dtype float64")
             self.initial[held] = values
             self.program.declare(held)
             self.state |= {array: held} if is_changing else {}
         return variable(held, is_whole=is_whole)
 
+    def _name_of(self, array: Any, index: str, *, is_own: bool) -> str:
+        """Brian has several names for an array, such as one within each subexpression. The engine has one."""
+        is_named = is_own and array.name != "delay"
+        return self._names.setdefault(
+            (array, index), f"{array.name}_" if is_named else f"fixed{len(self._names)}"
+        )
+
+    def listed(self, held: str) -> Any:
+        """Return each synapse's first value of one of the engine's variables, even if it is drawn."""
+        [(array, index)] = (key for key, it in self._names.items() if it == held)
+        return self._wiring.values(array, index)
+
     def _drawn_first(self, array: Any) -> Distribution | None:
         """Return an array's distribution, unless another has one. The ranks can draw one value a synapse."""
         is_first = not any(isinstance(it, Distribution) for it in self.initial.values())
-        return self._wiring.distribution_of(array) if is_first else None
+        return self._wiring.drawn_weights(array) if is_first else None

@@ -30,6 +30,7 @@ class Link(NamedTuple):
         definition = SynapseModel(
             f"{self.target}_{self.target_variable}",
             f"w : 1\n{self.target_variable}_post = {self.source_variable}_pre : 1 (summed)",
+            has_weight=False,
         )
         pairs = FromArrays(self.sources, self.targets)
         model.connect(self.source, self.target, pairs, weight=1, delay=0, synapse_model=definition)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterator
 from functools import cache, cached_property, partial
 from typing import Any, NamedTuple
@@ -10,17 +9,16 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier.brian2._bounds import bound_on_additions
 from ranvier.brian2._code import SOURCE, TARGET
 from ranvier.brian2._distributions import Distribution, differ
 from ranvier.brian2._learning import LearningRule
 from ranvier.brian2._names import name_in_model
 from ranvier.brian2._populations import Population
-from ranvier.brian2._receptors import Receptors, Sum
+from ranvier.brian2._receptors import WEIGHT, Receptors
 from ranvier.brian2._rules import order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._tasks import Kind, Task
-from ranvier.brian2._terms import Term, both, form, number
+from ranvier.brian2._terms import Term, both, number, unit_for
 from ranvier.brian2._wiring import Wiring
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -45,14 +43,14 @@ class _Trace(NamedTuple):
 class PlasticSynapses:
     """The projections for the synapse model of one `Synapses` object.
 
-    A synapse of the engine passes on one weight. So there is a copy of the synapses for each variable of the
-    target that they add to. All copies learn the same.
+    A synapse of the engine passes on one weight. So there is a copy of the synapses for each statement that
+    adds to the target. All copies learn the same.
 
     Args:
         source: The population at which they begin.
         receptors: Those of the population at which they end.
         changing: The arrays that the engine or the script changes in the course of the run.
-        deaf: For so many of Brian's steps the spikes of the source do nothing.
+        deaf: By the name of a pathway, for how many of Brian's steps it does nothing.
 
     Attributes:
         state: The engine's name for each array that it changes.
@@ -65,7 +63,7 @@ class PlasticSynapses:
         receptors: Receptors,
         timeline: Timeline,
         changing: set[Any],
-        deaf: int,
+        deaf: dict[str, int],
     ) -> None:
         self._wiring, self._timeline, self.synapses = wiring, timeline, wiring.synapses
         target = receptors.population
@@ -80,47 +78,54 @@ class PlasticSynapses:
         self._is_rule &= all(isinstance(it, Distribution) for it in self._unlike.values())
         for name, values in self._unlike.items():
             if isinstance(values, Distribution) and not self._is_rule:
-                self._unlike[name] = self.synapses.variables[name.removesuffix("_")].get_value().copy()
+                self._unlike[name] = learning.listed(name)
 
-        self._outputs: list[tuple[Sum | str | None, Term | None]] = []
-        for array, passed in learning.passed.items():
-            pathway = next(it for it in learning.before if array in it.codeobj.used)
-            target.receiving.add(array)
-            gate, condition = target.gate(pathway, deaf), array.conditional_write
-            allows = None if condition is None else target.present(condition, pathway)
-            addition = target.present(array, pathway), number(1), both(gate, allows) or gate
-            self._outputs.append(
-                (
-                    receptors.sum(
-                        *addition, [0, bound_on_additions(array, learning.tasks, wiring, timeline)]
-                    ),
-                    passed,
-                )
-            )
-        if not self._outputs and learning.has_sums:
+        self._receptors, self._deaf = receptors, deaf
+        # For each copy, its receptor and what it passes on.
+        self._outputs: list[tuple[str | None, Term | None]] = []
+        if not learning.passed and learning.has_sums:
             self._outputs.append((None, None))
-        elif not self._outputs:
+        elif not learning.passed:
             unused = target.program.scratch().text
-            self._outputs.append((target.add_receptor(lambda: f"{unused} += weight"), number(0)))
+            self._outputs.append((target.add_receptor(f"{unused} += weight"), number(0)))
+
+    def add_receptors(self, pathway: Task) -> None:
+        """Add those of a pathway, which act after all that the target has so far."""
+        target, code = self._receptors.population, pathway.codeobj
+        for _, name, amount in (it for it in self._learning.passed if it.pathway is pathway):
+            array, condition = code.variables[name], code.condition_of(name)
+            target.receiving.add(array)
+            gate = target.gate(pathway, self._deaf.get(pathway.name, 0))
+            allows = None if condition is None else target.present(condition, pathway)
+            variable = target.present(array, pathway)
+            receptor = self._receptors.adding(variable, array.dtype, WEIGHT, both(gate, allows) or gate)
+            self._outputs.append((receptor, amount))
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring = self._wiring
         parts = [(self._delays, None)] if self._is_rule else self._parts()
         weights: Any = 1
-        from_weights = {}
-        for name, values in list(self._unlike.items())[:1]:
+        # First values come as the weights, as a parameter if they are too large, or else as they are.
+        from_weights, given, initial = {}, {}, {}
+        for name, values in self._unlike.items():
             if isinstance(values, Distribution):
-                unit, weights = values.unit, values.mapped(1 / values.unit)
+                weights, from_weights[name] = values.mapped(1 / values.unit), f"w * {values.unit!r}"
+                continue
+            values, unit = values.astype(np.float64), unit_for(values)
+            if not from_weights and self._learning.passed:
+                weights, from_weights[name] = values / unit, f"w * {unit!r}"
+            elif unit != 1:
+                given[f"first_{name}"], from_weights[name] = values / unit, f"first_{name} * {unit!r}"
             else:
-                unit = math.ldexp(1, math.frexp(np.max(np.abs(np.float64(values))))[1])
-                weights = values / unit
-            from_weights[name] = f"w * {unit!r}"
+                initial[name] = values
         for nth, (receptor, passed) in enumerate(self._outputs):
-            if isinstance(receptor, Sum) and passed:
-                passed, receptor = form("{} / {}", passed, receptor.scale), receptor.name
             definition = self._learning.synapse_model(
-                f"{name_in_model(self.synapses)}_model{nth}", passed, from_weights, with_sums=not nth
+                f"{name_in_model(self.synapses)}_model{nth}",
+                passed,
+                from_weights,
+                list(given),
+                with_sums=not nth,
             )
             self._copies.append([])
             for delay, rows in parts:
@@ -136,9 +141,9 @@ class PlasticSynapses:
                 else:
                     pairs = FromArrays(wiring.neurons(SOURCE)[rows], wiring.neurons(TARGET)[rows])
                     source, target = (name_in_model(wiring.group(it)) for it in (SOURCE, TARGET))
-                    others = (it for it in self._unlike.items() if it[0] not in from_weights)
-                    initial = {name: values[rows].astype(np.float64) for name, values in others}
-                    model.connect(source, target, pairs, synapse_model=definition, initial=initial, **keys)
+                    for key, columns in ("initial", initial), ("params", given):
+                        keys[key] = {name: values[rows] for name, values in columns.items()}
+                    model.connect(source, target, pairs, synapse_model=definition, **keys)
 
     def has(self, place: int) -> bool:
         """Tell whether the projection at a place in the model is one of its own."""

@@ -6,7 +6,6 @@ and reset become the model's `update`, so every method and every order of the sc
 
 from __future__ import annotations
 
-import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -17,19 +16,18 @@ from numpy.typing import NDArray
 from ranvier.brian2._code import ALL, clock_of
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator
+from ranvier.brian2._integers import as_type, lose_bits
 from ranvier.brian2._links import Link
 from ranvier.brian2._names import name_in_model
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._tasks import Task
-from ranvier.brian2._terms import Program, Term, both, choice, form, number, variable
+from ranvier.brian2._terms import Program, Term, both, choice, form, number, unit_for, variable
 from ranvier.equations import NeuronModel
 from ranvier.model import Model
 from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled
 
 Indices = NDArray[np.int64]
-
-_LARGEST_PARAMETER = 1e15
 
 
 class Probe(NamedTuple):
@@ -78,7 +76,8 @@ class Population:
         # The engine's variables that stand for none of Brian's, by what they are for.
         self._helpers: dict[object, Term] = {}
         self._params: dict[str, Any] = {}
-        self._receptors: list[Callable[[], str]] = []
+        self._receptors: dict[str, str] = {}
+        self._ordered_receptors: list[str] = []
         self._probes: list[Probe] = []
         # The arrays that receptors change, and the values that the code so far has given to variables.
         self.receiving: set[Any] = set()
@@ -138,10 +137,12 @@ class Population:
             self._helpers[purpose] = self.program.declare(f"helper{len(self._helpers)}")
         return self._helpers[purpose]
 
-    def add_receptor(self, statements: Callable[[], str]) -> str:
-        """Add one that acts after those so far, and return its name. Its text is asked for at the end."""
-        self._receptors.append(statements)
-        return f"input{len(self._receptors):04}"
+    def add_receptor(self, statements: str, *, is_ordered: bool = False) -> str:
+        """Add one that acts after those so far, and return its name."""
+        name = f"input{len(self._receptors) + 1:04}"
+        self._receptors[name] = statements
+        self._ordered_receptors += [name] * is_ordered
+        return name
 
     def run(self, task: Task) -> None:
         """Add statements, such as those of a state updater or a reset."""
@@ -188,8 +189,7 @@ class Population:
                 None if allows is None else self._value(allows, task),
                 form("{} + {}", old, total),
             )
-        if np.dtype(array.dtype).kind in "biu":
-            total = form("{} != 0" if np.dtype(array.dtype).kind == "b" else "int({})", total, is_whole=True)
+        total = as_type(array.dtype, total, self.program)
         self._values[self._held(array)] = self.program.named(
             choice(both(self.gate(task), condition), total, old)
         )
@@ -221,8 +221,14 @@ class Population:
 
     def probe(self, monitor: Any, names: list[str], neurons: Indices) -> dict[str, Probe]:
         """Record these of a monitor's variables where it stands in the schedule."""
-        seen, _ = self._statements(monitor)
-        return {name: self._probe(monitor, name, seen[f"_to_record_{name}"], neurons) for name in names}
+        temporaries, _ = self._statements(monitor)
+        seen = {name: temporaries[f"_to_record_{name}"] for name in names}
+        for name in (it for it in names if not monitor.codeobj.is_array(f"_source_{it}")):
+            # A subexpression may be NaN where nobody looks, and a variable must not.
+            is_wanted = self.parameter(np.isin(np.arange(self.size), neurons))
+            happened = self._flag(monitor.event) if monitor.codeobj.template == "spikemonitor" else None
+            seen[name] = choice(both(is_wanted, happened), seen[name], number(0))
+        return {name: self._probe(monitor, name, it, neurons) for name, it in seen.items()}
 
     def probe_event(self, monitor: Any, neurons: Indices) -> Probe:
         """Record in each step whether the event of a monitor has happened."""
@@ -235,7 +241,7 @@ class Population:
             trains = self._trains(indices, neurons, self.size)
             model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
             return
-        receptors = {f"input{nth:04}": it() for nth, it in enumerate(self._receptors, 1)}
+        receptors = dict(self._receptors)
         conditions = [self._fires.text] if self._fires else []
         if len(indices):
             conditions.append(f"{self.program.declare('prompted').text} != 0")
@@ -243,7 +249,12 @@ class Population:
         if not self.state:
             self.program.declare("unused")
         update = self.program.assignments(self._values)
-        first_rows = {name: Sampled(it.values[:1], interval=1) for it, name in self.program.tables.items()}
+        initial = {name: self.values_of(array) for array, name in self.state.items()}
+        huge = [name for name, it in initial.items() if unit_for(it) != 1]
+        setting = [f"{it} = {self.parameter(np.atleast_1d(initial.pop(it))).text}" for it in huge]
+        first_rows = {
+            it: Sampled(self.program.params[it].values[:1], interval=1) for it in self.program.tables.values()
+        }
         neuron_model = NeuronModel(
             f"{self.name}_model",
             "\n".join(self.program.equations),
@@ -251,9 +262,11 @@ class Population:
             threshold=" or ".join(conditions) or None,
             reset="prompted = 0" if len(indices) else None,
             receptors=receptors or None,
+            ordered_receptors=self._ordered_receptors or None,
+            keeps_tiny_values=True,
             update="\n".join(update) or None,
+            initial="\n".join(setting) or None,
         )
-        initial = {name: self.values_of(array) for array, name in self.state.items()}
         population = model.add_population(
             self.name, self.size, neuron_model, self._params, initial=initial, record_spikes=self.keeps_spikes
         )
@@ -287,6 +300,7 @@ class Population:
         values = array.get_value()
         if _is_event_space(array):
             values = np.isin(np.arange(self.size), values[: values[-1]]) if values[-1] else np.zeros(1)
+        self._check_bits(values)
         if not np.isfinite(values).all():
             problem = f"{array.name} is infinite or NaN, which Ranvier takes for a failure"
             raise refusal(
@@ -321,17 +335,21 @@ class Population:
         may_fire = self._timeline.gate(Term("index"), self._timeline.schedule.fire_phase, task.clock)
         self._fires = form("{} and {} != 0", may_fire, flag)
 
+    def _check_bits(self, values: NDArray[Any]) -> None:
+        if lose_bits(values):
+            raise refusal(self.group, "an integer has more than 53 bits", "make it a float, or smaller")
+
     def _parameter(self, name: str, values: NDArray[Any]) -> Term:
+        self._check_bits(values)
         if (values == values[0]).all():
             return number(values[0])
-        # A model takes only finite values up to a limit, which is too low for some quantities in SI units.
+        # A model takes only finite values.
         if (is_infinite := np.isinf(values)).any():
             sign = self._parameter(f"sign_of_{name}", np.sign(values) * is_infinite)
             return choice(
                 sign, form("{} * inf", sign), self._parameter(name, np.where(is_infinite, 0, values))
             )
-        if (largest := np.max(np.abs(values.astype(np.float64)))) > _LARGEST_PARAMETER:
-            unit = math.ldexp(1, math.frexp(largest)[1] - 1)
+        if (unit := unit_for(values)) != 1:
             return form("{} * {}", self._parameter(name, values / unit), unit)
         self.program.params[name], self._params[name] = 0, values.astype(np.float64)
         return Term(name, is_whole=values.dtype.kind in "biu")

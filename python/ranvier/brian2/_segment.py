@@ -20,6 +20,7 @@ from ranvier.simulation import Simulation
 # The parts of the engine's error for a value that has ended a run.
 _NEURON = re.compile(r'neuron (\d+) of "(\w+)"')
 _PROJECTION = re.compile(r"projections\[(\d+)\]")
+_ALSO_INTEGERS = "an integer becomes so if it leaves its type or has over 53 bits"
 _NOT_FINITE = re.compile(r": (\w+).* became (NaN|-?inf)")
 
 
@@ -127,14 +128,15 @@ class Segment:
             return None
         culprit = next(it.group for it in self._translation.populations.values() if it.name == neuron[2])
         if projection := _PROJECTION.search(error.message):
-            culprit = next(it.synapses for it in self._translation.plastic if it.has(int(projection[1])))
+            own = (it.synapses for it in self._translation.plastic if it.has(int(projection[1])))
+            culprit = next(own, culprit)
         if found := _NOT_FINITE.search(error.message):
             subject = found[1][:-1] if found[1].endswith("_") else "a recorded value or a condition"
             problem = f"{subject} became {found[2]} at neuron {neuron[1]}, which ends a run on Ranvier"
-            return refusal(culprit, problem, "check the equations and their parameters, or shorten dt")
-        if projection:
-            problem = (
-                "a synapse adds over a thousand times more to its target than its initial values suggest"
+            return refusal(
+                culprit, problem, f"{_ALSO_INTEGERS}; check the equations and their parameters, or shorten dt"
             )
-            return refusal(culprit, problem, "give its weight a bound, as in w = clip(w + a, 0, w_max)")
+        if projection:
+            problem = "what a synapse adds to its target is infinite or NaN, which ends a run on Ranvier"
+            return refusal(culprit, problem, f"{_ALSO_INTEGERS}; check its statements and its values")
         return None

@@ -18,6 +18,7 @@ from ranvier.brian2._monitors import Recorder, Records
 from ranvier.brian2._names import age_of
 from ranvier.brian2._populations import Indices, Population
 from ranvier.brian2._tasks import firing_group
+from ranvier.brian2._terms import unit_for
 from ranvier.brian2._translation import Translation
 from ranvier.simulation import Simulation
 
@@ -113,7 +114,8 @@ class State:
         if changed and self.shown_step is not None:
             raise refusal(None, "a report changes a variable", "do that in a network_operation")
         givers = {it: self._table[it].give for it in changed}
-        built_in = {array for array, give in givers.items() if not give}
+        # Only a new model can scale values that are too large to be set.
+        built_in = {it for it, give in givers.items() if not give or unit_for(it.get_value()) != 1}
         if changed:
             self._engine.catch_up()
         # A rerun of the script has to give its inputs in the same order.

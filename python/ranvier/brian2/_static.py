@@ -14,13 +14,15 @@ from ranvier.brian2._code import SOURCE, TARGET, clock_of, parse
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known
+from ranvier.brian2._integers import lose_bits
 from ranvier.brian2._names import name_in_model
-from ranvier.brian2._receptors import Receptors, Sum, by_magnitude
+from ranvier.brian2._receptors import WEIGHT, Receptors
 from ranvier.brian2._rules import new_stream, order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._tasks import Task, firing_group
-from ranvier.brian2._terms import Term, both, choice, form, number
+from ranvier.brian2._terms import Term, both, choice, form, number, unit_for
 from ranvier.brian2._wiring import Wiring, sender_of
+from ranvier.equations import SynapseModel
 from ranvier.model import Model
 from ranvier.rules import FromArrays
 
@@ -43,7 +45,7 @@ class _Addition(NamedTuple):
 class _Projection(NamedTuple):
     """The synapses with these `rows` in Brian's arrays, and the `chance` that one passes a spike on."""
 
-    receptor: Sum | str
+    receptor: str
     weights: Any = 1
     chance: float = 1
     rows: Any = slice(None)
@@ -52,10 +54,10 @@ class _Projection(NamedTuple):
 class StaticPathway:
     """What a pathway does to the neurons at one `end` of its synapses.
 
-    If it only adds to their variables, each statement becomes a projection. Its weights are the factors that
-    differ between synapses, and its receptor has those that depend on the neuron. Any other code is run by a
-    receptor for each spike. If that needs values that differ, each synapse onto a neuron gets a receptor of
-    its own, and its values become parameters of the neuron.
+    A receptor runs its statements for each spike. If a value in them differs between synapses, that is the
+    spike's weight. If several do, and it only adds, each statement becomes a projection whose weights are the
+    factors that differ. Otherwise each synapse onto a neuron gets a receptor of its own, and its values
+    become parameters of the neuron.
 
     Args:
         deaf: For so many of Brian's steps it delivers nothing.
@@ -65,60 +67,30 @@ class StaticPathway:
         self, pathway: Task, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
     ) -> None:
         self._pathway, self._code, self._end, self._wiring = pathway, pathway.codeobj, pathway.end, wiring
-        self._timeline, self._population = timeline, receptors.population
+        self._timeline, self._receptors, self._population = timeline, receptors, receptors.population
         self._gate = self._population.gate(pathway, deaf)
-        code = self._code
-        changed = [code.variables[it] for it in code.written]
+        changed = [self._code.variables[it] for it in self._code.written]
         self._population.receiving.update(changed)
         self._changed = {self._population.present(it, pathway).text for it in changed}
 
-        self._drawn = self._drawn_weights()
-        self._projections: list[_Projection] = []
         # While a receptor is made for only some synapses, which then end on different neurons, their rows.
         self._layer: NDArray[np.int64] | None = None
-        try:
-            if (additions := self._additions()) is None:
-                self._drawn = {}
-                self._projections.append(_Projection(receptors.for_each_spike(self._for_each_spike())))
-                return
-        except _DiffersError as error:
-            self._drawn = {}
-            for layer in self._layers(str(error)):
-                self._layer = layer
-                self._projections.append(
-                    _Projection(receptors.for_each_spike(self._for_each_spike()), rows=layer)
-                )
-            return
-        for name, (weights, factor, chance) in additions:
-            sizes = [0, *weights.extremes] if isinstance(weights, Distribution) else weights
-            if not np.isfinite(sizes).all():
-                problem = f"what is added to {name} is infinite or NaN"
-                raise refusal(wiring.synapses, problem, "check its values")
-            if not (np.any(sizes) and chance > 0):
-                continue
-            addition = self._read(name), factor, self._condition(name)
-            if not _is_list(weights):
-                self._projections.append(_Projection(receptors.sum(*addition, sizes), weights, chance))
-                continue
-            for rows in by_magnitude(weights):
-                receptor = receptors.sum(*addition, weights[rows])
-                self._projections.append(_Projection(receptor, weights[rows], chance, rows))
+        self._drawn = self._drawn_weights()
+        self._projections = self._translated()
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring, sender = self._wiring, sender_of(self._pathway)
         for receptor, weights, chance, rows in self._projections:
             is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
-            if isinstance(receptor, Sum):
-                is_drawn = isinstance(weights, Distribution)
-                weights = weights.mapped(1 / receptor.scale) if is_drawn else weights / receptor.scale
-                receptor = receptor.name
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
             )
             keys = {"weight": weights, "delay": delays[rows] if _is_list(delays) else delays}
             keys["receptor"] = receptor
-            if chance < 1:
+            if _is_list(weights):
+                keys |= _carrying(weights, chance, f"static{len(model._tree['projections'])}")
+            elif chance < 1:
                 keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": chance}}
             if wiring.rule and is_rule:
                 failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
@@ -128,6 +100,23 @@ class StaticPathway:
                 model.connect(
                     name_in_model(firing_group(self._pathway)), self._population.name, pairs, **keys
                 )
+
+    def _translated(self) -> list[_Projection]:
+        # Only a projection can draw the weights, and it draws failures more quickly than a receptor does.
+        first = [self._as_additions] if self._drawn or self._code.draws else []
+        differing = ""
+        for way in *first, self._whole, self._as_additions:
+            try:
+                if (projections := way()) is not None:
+                    return projections
+            except _DiffersError as error:
+                differing = str(error)
+            self._drawn = {}
+        projections = []
+        for layer in self._layers(differing):
+            self._layer = layer
+            projections += [it._replace(rows=layer) for it in self._whole()]
+        return projections
 
     def _may_follow_rule(self) -> bool:
         """Tell whether the ranks can draw its synapses with their delays."""
@@ -142,7 +131,7 @@ class StaticPathway:
     def _drawn_weights(self) -> dict[str, Distribution]:
         """Return the array that the ranks can draw as the weights, if it is the only one that differs."""
         code, wiring = self._code, self._wiring
-        drawn = {name: it for name in code.read if (it := wiring.distribution_of(code.variables[name]))}
+        drawn = {name: it for name in code.read if (it := wiring.drawn_weights(code.variables[name]))}
         if len(drawn) != 1 or not self._may_follow_rule():
             return {}
         [name] = drawn
@@ -178,9 +167,9 @@ class StaticPathway:
             raise refusal(wiring.synapses, problem, fix)
         return [rows[layers == it] for it in range(layers.max() + 1)]
 
-    def _additions(self) -> list[tuple[str, _Addition]] | None:
-        """Return each variable that it adds to, with what is added, if it only adds."""
-        self._begin()
+    def _as_additions(self) -> list[_Projection] | None:
+        """Return a projection for each statement, if they only add."""
+        self._begin(knows_parts=False)
         additions = []
         for statement in self._code.statements:
             if not self._code.is_array(statement.var):
@@ -189,38 +178,73 @@ class StaticPathway:
                 continue
             if statement.op not in ("+=", "-="):
                 return None
-            addition = self._split(f"-({statement.expr})" if statement.op == "-=" else statement.expr)
-            if addition.factor.draws or addition.factor.reads & self._changed:
+            added = self._split(statement.expr)
+            if isinstance(added.weights, Distribution) and np.dtype(statement.dtype).kind != "f":
                 return None
-            additions.append((statement.var, addition))
-        return additions
+            if added.factor.draws or added.factor.reads & self._changed:
+                return None
+            factor = form("-{}", added.factor) if statement.op == "-=" else added.factor
+            additions.append((statement.var, added._replace(factor=factor)))
+        return [self._adding(name, it) for name, it in additions if it.chance > 0]
 
-    def _for_each_spike(self) -> list[str]:
-        self._begin()
-        lines = []
+    def _adding(self, name: str, added: _Addition) -> _Projection:
+        variable, condition, (weights, factor, chance) = self._read(name), self._condition(name), added
+        if isinstance(weights, Distribution):
+            receptor = self._receptors.sum(variable, factor, condition, weights)
+            return _Projection(receptor, weights.mapped(1 / weights.unit), chance)
+        if not np.isfinite(weights).all():
+            problem = f"what is added to {name} is infinite or NaN"
+            raise refusal(self._wiring.synapses, problem, "check its values")
+        has_weights = _is_list(weights)
+        amount = form("{} * {}", WEIGHT if has_weights else weights, factor)
+        receptor = self._receptors.adding(variable, self._code.variables[name].dtype, amount, condition)
+        return _Projection(receptor, weights if has_weights else 1, chance)
+
+    def _whole(self) -> list[_Projection]:
+        """Return one projection, whose receptor runs all statements as they stand."""
+        self._begin(knows_parts=self._layer is None)
+        statements = []
         for statement in self._code.statements:
             if self._code.is_array(name := statement.var):
                 old, new = self._read(name), self._translator.assigned_by(statement)
-                lines.append(f"{old.text} = {choice(self._condition(name), new, old).text}")
+                statements.append((old, choice(self._condition(name), new, old)))
             elif value := self._temporary(statement):
-                scratch = self._translator.temporaries[name] = self._population.program.scratch()
+                scratch = self._population.program.scratch()._replace(is_whole=value.is_whole)
+                self._translator.temporaries[name] = scratch
                 self._changed.add(scratch.text)
-                lines.append(f"{scratch.text} = {value.text}")
-        return lines
+                statements.append((scratch, value))
+        has_weights = self._weights is not None
+        receptor = self._receptors.in_order(statements, has_weights=has_weights)
+        return [_Projection(receptor, self._weights if has_weights else 1)]
 
-    def _begin(self) -> None:
-        """Start a pass over the statements."""
+    def _begin(self, *, knows_parts: bool) -> None:
+        """Start a pass over the statements. If it `knows_parts` of expressions, one of those may differ."""
         self._translator = Translator(
             self._pathway, self._population.program, self._read, draws_by_spike=True
         )
+        self._translator.known = self._known_part if knows_parts else None
+        self._weights: NDArray[np.float64] | None = None
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
-        # The other temporaries that are set once.
+        # The other temporaries that are set once, from such values.
         self._definitions: dict[str, str] = {}
         for name in self._code.read:
             array = self._code.variables[name]
             if self._is_fixed(array) and not self._is_own(name) and name not in self._drawn:
                 self._known[name] = self._wiring.fixed_values(array, self._code.indices[name])
+
+    def _known_part(self, expression: str) -> Term | None:
+        """Return an expression as a number or as the spike's weight, if it is known before the run."""
+        if (values := self._evaluated(expression)) is None:
+            return None
+        if lose_bits(values):
+            raise refusal(self._wiring.synapses, f"{expression} has more than 53 bits", "make it a float")
+        if not _is_list(values):
+            return number(values)
+        if not np.isfinite(values).all() or not (self._weights is None or (self._weights == values).all()):
+            raise _DiffersError(expression if expression.isidentifier() else "_")
+        self._weights = values.astype(np.float64)
+        return WEIGHT._replace(is_whole=values.dtype.kind in "biu")
 
     def _temporary(self, statement: Any) -> Term | None:
         """Take note of a temporary's value. Return that if it has to be put aside, as it would not last."""
@@ -233,7 +257,8 @@ class StaticPathway:
             return None
         value = self._translator.temporaries[name] = self._translator.assigned_by(statement)
         self._known.pop(name, None)
-        if sum(it.var == name for it in self._code.statements) == 1:
+        assigned = [it.var for it in self._code.statements]
+        if all(assigned.count(it) <= 1 for it in (name, *get_identifiers(expression))):
             self._definitions[name] = expression
         return value if value.draws or value.reads & self._changed else None
 
@@ -328,7 +353,9 @@ class Arrivals:
     ) -> None:
         self._pathway, self._wiring, self._stride = pathway, wiring, timeline.schedule.stride
         synapses = receptors.population
-        self._receptor = receptors.sum(synapses.helper(pathway), number(1), synapses.gate(pathway, deaf), 1)
+        arrived = synapses.helper(pathway).text
+        counts = choice(synapses.gate(pathway, deaf), number(1), number(0))
+        self._receptor = receptors.population.add_receptor(f"{arrived} += weight * {counts.text}")
 
     def add_to(self, model: Model) -> None:
         """Add its projection."""
@@ -339,8 +366,20 @@ class Arrivals:
             FromArrays(wiring.neurons(sender), np.arange(len(wiring.synapses))),
             weight=1,
             delay=(self._stride * wiring.delays(self._pathway) + 1) * model.dt,
-            receptor=self._receptor.name,
+            receptor=self._receptor,
         )
+
+
+def _carrying(weights: NDArray[np.float64], chance: float, name: str) -> dict[str, Any]:
+    """Return the keys of a projection whose synapses pass on these weights, each with some `chance`.
+
+    The weights are a parameter, since the engine would order the synapses of two neurons by their `w`.
+    """
+    unit, fails = unit_for(weights), f" * int(rand() < {chance!r})" * (chance < 1)
+    definition = SynapseModel(
+        name, "w : 1", params={"amount": 0}, on_pre=f"weight = amount * {unit!r}{fails}", has_weight=False
+    )
+    return {"weight": 1, "synapse_model": definition, "params": {"amount": weights / unit}}
 
 
 def _is_list(values: Any) -> bool:

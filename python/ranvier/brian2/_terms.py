@@ -10,7 +10,12 @@ import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from ranvier.stimulus import Sampled
+
+# A model takes no larger values, which is too low for some quantities in SI units.
+_LARGEST_VALUE = 1e15
 
 
 class Term(NamedTuple):
@@ -35,6 +40,12 @@ def number(value: Any) -> Term:
     value = float(value)
     text = "(inf - inf)" if math.isnan(value) else repr(value)
     return Term(f"({text})" if text.startswith("-") else text, is_whole=value.is_integer())
+
+
+def unit_for(values: Any) -> float:
+    """Return a power of two by which finite values can be divided, so that a model takes them."""
+    largest = float(np.max(np.abs(np.asarray(values, np.float64)), initial=0))
+    return 1.0 if largest <= _LARGEST_VALUE else math.ldexp(1, math.frexp(largest / _LARGEST_VALUE)[1])
 
 
 def variable(name: str, *, is_whole: bool = False) -> Term:
@@ -123,10 +134,13 @@ class Program:
         return self._shared_draws[-1][1]
 
     def table(self, timed_array: Any) -> str:
-        """Return the name of a function that gives a `TimedArray`'s row number n for the argument n."""
+        """Return the name of a function that gives a `TimedArray`'s row number n for the argument n.
+
+        Its values are divided by the `unit_for` them.
+        """
         if timed_array not in self.tables:
             name = self.tables[timed_array] = f"table{len(self.tables)}"
-            self.params[name] = Sampled(timed_array.values, interval=1)
+            self.params[name] = Sampled(timed_array.values / unit_for(timed_array.values), interval=1)
         return self.tables[timed_array]
 
     def assignments(self, values: Mapping[str, Term]) -> list[str]:

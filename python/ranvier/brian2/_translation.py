@@ -230,22 +230,25 @@ class Translation:
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
             self._population(firing_group(task)).keeps_spikes |= can_be_in_flight
             if task.kind is Kind.LEARNING:
-                self._add_synapse_model(wiring, self._deaf.get(task.name, 0))
+                self._add_synapse_model(wiring)
+                plastic = self._plastic_of(wiring.synapses)
+                assert plastic
+                plastic.add_receptors(task)
                 continue
             kind = StaticPathway if task.kind is Kind.STATIC else Arrivals
             receptors, deaf = self._receptors_of(task.host), self._deaf.get(task.name, 0)
             self._projections.append((wiring.synapses, kind(task, wiring, receptors, self.timeline, deaf)))
         for task in schedule.of_kind(*OF_SYNAPSE_MODELS):
-            self._add_synapse_model(self._wirings[task.host.name], 0)
+            self._add_synapse_model(self._wirings[task.host.name])
 
-    def _add_synapse_model(self, wiring: Wiring, deaf: int) -> None:
+    def _add_synapse_model(self, wiring: Wiring) -> None:
         if not wiring.is_empty and not self._plastic_of(wiring.synapses):
             source, receptors = (
                 self._population(wiring.group(SOURCE)),
                 self._receptors_of(wiring.group(TARGET)),
             )
             self.plastic.append(
-                PlasticSynapses(wiring, source, receptors, self.timeline, self._changing, deaf)
+                PlasticSynapses(wiring, source, receptors, self.timeline, self._changing, self._deaf)
             )
             self._projections.append((wiring.synapses, self.plastic[-1]))
 

@@ -56,12 +56,12 @@ def _beyond_a_model(tasks: list[Task], written: set[Any], delays: Callable[[Any]
         yield "on_post has a delay"
     if any(not np.array_equal(delays(it), delays(before[0])) for it in before[1:]):
         yield "pathways with different delays use its variables"
-    added_to = {it.codeobj.variables[name] for it in before for name in _at_neurons(it.codeobj)}
+    additions = sum(its.var in _at_neurons(it.codeobj) for it in before for its in it.codeobj.statements)
     for task in tasks:
         code = task.codeobj
         if task.kind is Kind.SUM and task.end == SOURCE:
             yield "it sums onto its sources"
-        if code.draws and (task in events or len(added_to) > 1):
+        if code.draws and (task in events or additions > 1):
             yield "it draws random numbers at a spike, or passes on two values"
         for name in _at_neurons(code):
             if task not in before or code.indices[name] == SOURCE:

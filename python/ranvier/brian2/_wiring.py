@@ -63,6 +63,10 @@ class Wiring:
         """Return the one from which the ranks can draw the values of an array."""
         return self.rule.distribution_of(array) if self.rule else None
 
+    def drawn_weights(self, array: Any) -> Distribution | None:
+        """The same, if they can draw them as the weights. Delays are drawn in another way."""
+        return None if array.name == "delay" else self.distribution_of(array)
+
     def drawn_delays(self, pathway: Any) -> Distribution | None:
         """Return the distribution of the engine's delays in ms, if the ranks can draw them."""
         schedule, delays = self._schedule, self.distribution_of(pathway.variables["delay"])

@@ -7,6 +7,7 @@ mod equation_scratch;
 mod equations;
 mod iaf;
 mod iaf_kernel;
+mod in_order;
 mod keys;
 mod model;
 mod noise;
@@ -49,8 +50,8 @@ use self::saving::StateSchema;
 pub use self::saving::state_bytes;
 use self::signal::Signal;
 use self::sources::{PoissonSource, SourceRates, SpikeSource};
-pub use self::state::flush_tiny;
 use self::state::{STRIP, StateArrays, StripColumn};
+pub use self::state::{flush_tiny, least_value};
 use self::stimulus::Stimulus;
 pub use self::summed::{SummedInput, SummedInto};
 use self::summing::SignalProbe;
@@ -83,6 +84,7 @@ pub struct Neurons {
     current_pa: f64,
     summed_pa: Vec<StripColumn<f64>>,
     receptors: usize,
+    least_value: f64,
     /// What they have fired, in order, until the engine takes it.
     pub spikes: Vec<Spike>,
     pub probes: Vec<VariableProbe>,
@@ -136,6 +138,7 @@ impl Neurons {
             signals: SignalProbe::all(population, keys, &indices),
             indices,
             receptors: population.receptors(),
+            least_value: least_value(dynamics),
             spikes: Vec::new(),
             probes: VariableProbe::all(population, ids),
             fault: None,
@@ -268,7 +271,7 @@ impl Neurons {
         self.spikes.extend(output.fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));
 
         if step.is_multiple_of(FLUSH_EVERY) {
-            self.state.flush_tiny_values();
+            self.state.flush_tiny_values(self.least_value);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use ranvier_equations::LANES;
-use ranvier_model::Step;
+use ranvier_model::{Dynamics, Step};
 use ranvier_simd::Aligned;
 use ranvier_simd::hints::Prefetcher;
 
@@ -39,10 +39,18 @@ pub struct StateArrays {
     pub refractory: Vec<RefractoryNeuron>,
 }
 
+/// What has decayed below this is set to 0, in neurons with these `dynamics` and in the synapses onto them.
+pub fn least_value(dynamics: &Dynamics) -> f64 {
+    match dynamics {
+        Dynamics::Equations(model) if model.definition.keeps_tiny_values => f64::MIN_POSITIVE,
+        _ => 1e-50,
+    }
+}
+
 /// Silence would let `values` decay into subnormal numbers, which are a hundred times slower.
-pub fn flush_tiny(values: &mut [f64]) {
+pub fn flush_tiny(values: &mut [f64], least: f64) {
     for value in values {
-        *value = if value.abs() < 1e-50 { 0.0 } else { *value };
+        *value = if value.abs() < least { 0.0 } else { *value };
     }
 }
 
@@ -103,8 +111,8 @@ impl StateArrays {
         &mut bytemuck::cast_slice_mut(&mut self.batches)[variable * self.stride + neuron]
     }
 
-    pub fn flush_tiny_values(&mut self) {
-        flush_tiny(bytemuck::cast_slice_mut(&mut self.batches));
+    pub fn flush_tiny_values(&mut self, least: f64) {
+        flush_tiny(bytemuck::cast_slice_mut(&mut self.batches), least);
         self.renew_refractory();
     }
 

@@ -9,6 +9,7 @@ use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine}
 use ranvier_model::Step;
 use ranvier_simd::{dispatch, set_bits, unrolled};
 
+use super::in_order::{OrderedArrivals, ReceptorRegisters};
 use super::state::StateArrays;
 
 /// So few lanes take no longer than one does.
@@ -21,14 +22,28 @@ pub struct StepPrograms {
     substep: Option<(Executable, usize)>,
     arrival: Option<(Executable, usize)>,
     end: Executable,
+    /// For each receptor that reads the weight of a single spike.
+    of_receptors: Vec<Option<ReceptorRegisters>>,
+    /// Each stream of [`Slot::SpikeUniform`], with its register.
+    spike_uniforms: Vec<(usize, usize)>,
 }
 
 impl StepPrograms {
-    pub fn new(level: Level, step: &StepRoutine) -> Self {
+    pub fn new(level: Level, step: &StepRoutine, receptors: usize) -> Self {
         let ready = |program| Executable::new(&step.0, program, level);
         let [substep, arrival] = [step.substep(), step.arrival()]
             .map(|it| it.map(|(program, register)| (ready(program), register)));
+        let of_receptor = |nth| {
+            let [left, weight] = [Slot::Weight(nth), Slot::SpikeWeight(nth)].map(|it| step.0.register_of(it));
+            Some(ReceptorRegisters { left: left?, weight: weight? })
+        };
+        let uniform = |(register, slot): (usize, &Slot)| match *slot {
+            Slot::SpikeUniform(stream) => Some((stream, register)),
+            _ => None,
+        };
         Self {
+            of_receptors: (0..receptors).map(of_receptor).collect(),
+            spike_uniforms: step.0.slots.iter().enumerate().filter_map(uniform).collect(),
             slots: step.0.slots.clone(),
             begin: ready(step.begin()),
             substep,
@@ -46,6 +61,7 @@ pub struct Workspace {
     slots: Vec<f64>,
     /// The step that they are in.
     pub step: Step,
+    pub ordered: OrderedArrivals,
 }
 
 impl Workspace {
@@ -104,11 +120,14 @@ impl Workspace {
                 if waiting == 0 {
                     break;
                 }
-                for (slot, register) in step.slots.iter().zip(&mut self.registers) {
-                    if let Slot::SpikeUniform(stream) = *slot {
-                        set_bits(waiting)
-                            .for_each(|lane| register.0[lane] = draw(stream, neuron_in(lane), round));
-                    }
+                if round == 0 {
+                    self.ordered
+                        .line_up(set_bits(waiting).map(|lane| (lane, neuron_in(lane))), &step.of_receptors);
+                }
+                self.ordered.show_next(&mut self.registers);
+                for &(stream, register) in &step.spike_uniforms {
+                    let lanes = &mut self.registers[register].0;
+                    set_bits(waiting).for_each(|lane| lanes[lane] = draw(stream, neuron_in(lane), round));
                 }
                 arrival.run(&mut self.registers, lanes);
             }

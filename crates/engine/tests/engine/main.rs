@@ -13,6 +13,7 @@ mod extremes;
 mod golden;
 mod invariance;
 mod laws;
+mod ordered_receptors;
 mod parts;
 mod passes;
 mod plasticity;

@@ -40,7 +40,8 @@ pub enum Slot {
     Initial(usize),
     /// The sum of the weights that arrive at this receptor in this step.
     Weight(usize),
-    /// The one weight that all spikes at this receptor have, if it takes them one by one.
+    /// The one weight that all spikes at this receptor have, if it takes them one by one. At an ordered receptor it is that
+    /// of the next spike, and [`Self::Weight`] is the number of those that are left.
     SpikeWeight(usize),
     /// The current from outside the network, in pA.
     Current,

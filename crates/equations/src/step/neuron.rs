@@ -116,12 +116,16 @@ impl<'a> SymbolicNeuron<'a> {
                 statements
                     .iter_mut()
                     .for_each(|(_, value)| *value = self.graph.substitute(*value, &one_spike));
-                // The sum was made in fixed point, so it is only close to a multiple of the weight.
-                let spikes = self.graph.divide(sum, weight);
-                let spikes = self.graph.round(spikes);
-                let others = self.graph.subtract(spikes, 1.0);
-                let others = self.graph.max(others, 0.0);
-                rest = self.graph.multiply(others, weight);
+                rest = if receptor.is_ordered {
+                    self.graph.subtract(sum, 1.0)
+                } else {
+                    // The sum was made in fixed point, so it is only close to a multiple of the weight.
+                    let spikes = self.graph.divide(sum, weight);
+                    let spikes = self.graph.round(spikes);
+                    let others = self.graph.subtract(spikes, 1.0);
+                    let others = self.graph.max(others, 0.0);
+                    self.graph.multiply(others, weight)
+                };
             }
             let (before, acts) = (self.values.clone(), self.graph.multiply(is_its_turn, sum));
             self.run(&statements);

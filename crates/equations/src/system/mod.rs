@@ -99,7 +99,7 @@ impl<'a> System<'a> {
             reset,
             not_refractory: scope.not_refractory,
             tolerance: tolerance(&mut scope, definition)?,
-            receptors: receptors::lower(&mut scope, &definition.receptors)?,
+            receptors: receptors::lower(&mut scope, definition)?,
             threshold: threshold(&mut scope, definition)?,
             refractory: refractory(&mut scope, &definition.refractory)?,
             initial: initial(&mut scope, &definition.initial, &variables)?,

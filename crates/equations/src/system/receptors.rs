@@ -2,6 +2,7 @@
 
 use super::scope::Scope;
 use super::{Statements, item_name};
+use crate::definition::Definition;
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::Slot;
@@ -20,6 +21,8 @@ pub struct ReceptorCode {
     pub early_statements: Statements,
     /// Whether they have to be run for each spike. If not, running them once on the sum of the weights does the same.
     pub is_per_spike: bool,
+    /// Whether it is among the [`Definition::ordered_receptors`].
+    pub is_ordered: bool,
 }
 
 impl ReceptorCode {
@@ -29,9 +32,10 @@ impl ReceptorCode {
     }
 }
 
-pub fn lower<'a>(scope: &mut Scope<'a, '_>, texts: &'a [(String, String)]) -> Result<Vec<ReceptorCode>> {
+pub fn lower<'a>(scope: &mut Scope<'a, '_>, definition: &'a Definition) -> Result<Vec<ReceptorCode>> {
     let mut receptors: Vec<ReceptorCode> = Vec::new();
-    for (at, (name, text)) in texts.iter().enumerate() {
+    for (at, (name, text)) in definition.receptors.iter().enumerate() {
+        let is_ordered = definition.ordered_receptors.contains(name);
         let [declaration, origin] =
             [name, text].map(|text| TextLocation::new(DefinitionPart::Receptor(at), text));
         let (name, parsed) = (syntax::declared_name(declaration)?, syntax::statements(origin)?);
@@ -53,9 +57,16 @@ pub fn lower<'a>(scope: &mut Scope<'a, '_>, texts: &'a [(String, String)]) -> Re
                 statements.retain(|&(variable, value)| value != scope.graph.slot(Slot::State(variable)));
             }
             (scope.weight, scope.is_undelayed) = (None, false);
-            let is_per_spike =
-                [&statements, &early_statements].iter().any(|it| !can_take_a_sum(scope.graph, it, weight));
-            receptors.push(ReceptorCode { name, text: at, statements, early_statements, is_per_spike });
+            let is_per_spike = is_ordered
+                || [&statements, &early_statements].iter().any(|it| !can_take_a_sum(scope.graph, it, weight));
+            receptors.push(ReceptorCode {
+                name,
+                text: at,
+                statements,
+                early_statements,
+                is_per_spike,
+                is_ordered,
+            });
         }
     }
     Ok(receptors)

@@ -84,6 +84,8 @@ impl<'a> DefinitionNode<'a> {
             tolerance: text("tolerance")?,
             slope_tolerance: text("slope_tolerance")?,
             receptors: receptors(node)?,
+            ordered_receptors: ordered_receptors(node)?,
+            keeps_tiny_values: node.optional("keeps_tiny_values", Node::flag)?.unwrap_or(false),
             update: text("update")?,
             threshold: text("threshold")?,
             reset: text("reset")?,
@@ -180,6 +182,22 @@ pub(super) fn blame_text(definition: Node, texts: &Definition, error: Definition
 
 pub(super) fn text_or_number(node: Node) -> Result<String> {
     if node.json.is_number() { Ok(node.json.to_string()) } else { node.text().map(str::to_owned) }
+}
+
+/// In the order of the receptors, each once.
+fn ordered_receptors(definition: Node) -> Result<Vec<String>> {
+    let known = Vec::from_iter(receptors(definition)?.into_iter().map(|(name, _)| name));
+    let named = definition.each_of("ordered_receptors", |node| match node.text()? {
+        name if !known.iter().any(|it| it == name) => {
+            let known = Vec::from_iter(known.iter().map(String::as_str));
+            Err(node.blame(ModelError::unknown("receptor", name, &known)))
+        }
+        name if EquationModel::SIGNED_RECEPTORS.contains(&name) => {
+            node.refuse("the sign of a weight cannot choose an ordered receptor", "give it another name")
+        }
+        name => Ok(name),
+    })?;
+    Ok(known.iter().filter(|it| named.contains(&it.as_str())).cloned().collect())
 }
 
 fn receptors(definition: Node) -> Result<Vec<(String, String)>> {

@@ -67,26 +67,37 @@ fn chosen_receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> Resu
     check_bounds(table, model, weight)?;
 
     let names: Vec<_> = model.compiled.receptors.iter().map(String::as_str).collect();
-    match (chosen, &names[..]) {
+    match names == EquationModel::SIGNED_RECEPTORS {
+        true => by_sign(Receptor::by_sign(weight.extremes())),
+        false => named_receptor(table, model).map(Receptor::Index),
+    }
+}
+
+/// Whether the projection in a `table` ends on an ordered receptor of its `target`.
+pub(super) fn is_ordered(table: Node, target: &Dynamics) -> bool {
+    matches!(target, Dynamics::Equations(model)
+        if named_receptor(table, model).is_ok_and(|nth| model.compiled.ordered_receptors.contains(&nth)))
+}
+
+fn named_receptor(table: Node, model: &EquationModel) -> Result<usize> {
+    let names: Vec<_> = model.compiled.receptors.iter().map(String::as_str).collect();
+    match (table.get("receptor"), &names[..]) {
         (_, []) => table.refuse(
             format!("{} has no receptors, and so takes no spikes", model.name),
             "give it one, as in receptors.input = \"v += weight\"",
         ),
-        _ if names == EquationModel::SIGNED_RECEPTORS => by_sign(Receptor::by_sign(weight.extremes())),
-        (None, [_]) => Ok(Receptor::Index(0)),
+        (None, [_]) => Ok(0),
         (None, _) => table.refuse(
             format!("\"receptor\" is missing, and {} has several", model.name),
             format!("choose from {}, or give its number from 1", names.join(", ")),
         ),
-        (Some(number), _) if number.json.is_number() => Ok(Receptor::Index(
-            model.receptors_as_written[number.whole(1..=names.len() as u64)? as usize - 1],
-        )),
+        (Some(number), _) if number.json.is_number() => {
+            Ok(model.receptors_as_written[number.whole(1..=names.len() as u64)? as usize - 1])
+        }
         (Some(chosen), _) => {
             let name = chosen.text()?;
             let index = names.iter().position(|other| *other == name);
-            index
-                .map(Receptor::Index)
-                .ok_or_else(|| chosen.blame(ModelError::unknown("receptor", name, &names)))
+            index.ok_or_else(|| chosen.blame(ModelError::unknown("receptor", name, &names)))
         }
     }
 }
@@ -107,7 +118,11 @@ pub(super) fn check_inputs(model: Node, network: &mut Network) -> Result<()> {
     let tables = model.each_of("projections", Ok)?;
     for projection in network.projections.iter().filter(|it| it.passes_on()) {
         if let Dynamics::Equations(target) = &mut network.populations[projection.target].dynamics {
-            let weight = possible_weights(&projection.synapse, projection.weight_over_time());
+            let weight = match projection.ends_on_ordered_receptor() {
+                // That is what each of its spikes adds to the sums.
+                true => NeuronValue::Common(Value::Constant(1.0)),
+                false => possible_weights(&projection.synapse, projection.weight_over_time()),
+            };
             check_input(tables[projection.number], target, projection.receptor, &weight)?;
         }
     }
@@ -140,6 +155,15 @@ fn check_input(
     let Some(nth) = reached.into_iter().find(|nth| target.compiled.per_spike_receptors.contains(nth)) else {
         return Ok(());
     };
+    if target.compiled.ordered_receptors.contains(&nth) && weight.as_constant() != Some(1.0) {
+        return table.get("weight").unwrap_or(table).refuse(
+            format!(
+                "the receptor {} is ordered, so only a synapse model can bring it other weights than 1",
+                names[nth]
+            ),
+            "give these synapses a model of your own, whose equations may be just \"w : 1\"",
+        );
+    }
     let (problem, fix) = match (weight.as_constant(), target.spike_weights[nth]) {
         (None, _) => (
             "these weights differ".to_owned(),

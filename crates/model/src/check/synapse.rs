@@ -119,9 +119,12 @@ fn trace_params_ms(node: Node, network: &Network, target: usize) -> Result<[f64;
     Ok([of_target("tau_minus", 20.0)?, of_target("tau_minus_triplet", 110.0)?])
 }
 
+/// The bound on what an ordered receptor takes. The width of that range is still finite.
+const ANY_WEIGHT: f64 = f64::MAX / 2.0;
+
 /// The least and the greatest weight under a `rule`, for this initial `weight`, and whether the rule itself sees to both.
 /// The projection's initial weights have at most the magnitude of the `heaviest`.
-fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) {
+fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64, is_ordered: bool) -> ((f64, f64), bool) {
     let [min, max] = match rule {
         StdpRule::Traces(rule) => {
             let w_max = rule.params.get("Wmax");
@@ -129,6 +132,9 @@ fn bounds(rule: &StdpRule, weight: &Value, heaviest: f64) -> ((f64, f64), bool) 
         }
         StdpRule::Equations(equations) => equations.compiled.bounds,
     };
+    if is_ordered {
+        return ((min.unwrap_or(-ANY_WEIGHT), max.unwrap_or(ANY_WEIGHT)), min.and(max).is_some());
+    }
     // Weights that are never passed on need no room in the sums of their targets.
     if matches!(rule, StdpRule::Equations(it) if it.compiled.ignores_spikes) {
         return ((min.unwrap_or(-LARGEST), max.unwrap_or(LARGEST)), min.and(max).is_some());
@@ -192,8 +198,10 @@ fn stdp(
     (wiring, weight, delay_ms): &Drawing,
     extremes: (f64, f64),
 ) -> Result<Stdp> {
+    let ends_on_ordered_receptor = matches!(&rule, StdpRule::Equations(it) if it.compiled.passes_on)
+        && super::receptor::is_ordered(node, &network.populations[ends[1]].dynamics);
     let (((min, max), is_bounded), (least, greatest)) =
-        (bounds(&rule, weight, extremes.1.max(-extremes.0)), weight.extremes());
+        (bounds(&rule, weight, extremes.1.max(-extremes.0), ends_on_ordered_receptor), weight.extremes());
     let limit = node.optional("weight_limit", |given| match matches!(rule, StdpRule::Traces(_)) {
         true => number(like_weight(given, node), Allowed::Positive, network),
         false => given.refuse("these synapses clip their weights at every event", "remove this"),
@@ -232,6 +240,7 @@ fn stdp(
         latency_steps,
         deliver_steps,
         ends_on_sources: network.populations[ends[1]].dynamics.is_source(),
+        ends_on_ordered_receptor,
         is_learning,
         records,
         normalisation,

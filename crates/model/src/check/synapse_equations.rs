@@ -264,6 +264,7 @@ impl<'a> SynapseNode<'a> {
             self.defaults.with_known_units(params, |known| self.texts.passed_dimension(known));
         let (name, definition, functions) = (self.name.to_owned(), self.texts.clone(), given.functions);
         Ok(SynapseEquations {
+            has_weight: self.node.optional("has_weight", Node::flag)?.unwrap_or(true),
             pairing_ms: self.node.optional("pairing_times", |names| self.longest_of(names, &values))?,
             name,
             definition,

@@ -110,6 +110,8 @@ impl FactList {
             tolerance,
             slope_tolerance,
             receptors,
+            ordered_receptors,
+            keeps_tiny_values,
             update,
             threshold,
             reset,
@@ -123,7 +125,10 @@ impl FactList {
         } = &model.definition;
         self.circuit("model", &model.name);
         self.circuit("nmda_receptor", model.nmda_receptor.map_or("none", |at| &model.compiled.receptors[at]));
-        let receptors = receptors.iter().map(|(name, text)| format!("{name}: {text}"));
+        let receptors = receptors.iter().map(|(name, text)| match ordered_receptors.contains(name) {
+            true => format!("{name} (ordered): {text}"),
+            false => format!("{name}: {text}"),
+        });
         let texts = [
             ("equations", equations),
             ("tolerance", tolerance),
@@ -148,6 +153,7 @@ impl FactList {
         self.circuit("model.reset_within_step", reset_within_step);
         self.circuit("model.input_within_step", input_within_step);
         self.circuit("model.fires_while_refractory", fires_while_refractory);
+        self.circuit("model.keeps_tiny_values", keeps_tiny_values);
         self.add(Aspect::Initial, "model.initial", without_layout(initial));
         let functions = model.functions.iter().map(|function| format!("{}(t)", function.name));
         self.circuit(

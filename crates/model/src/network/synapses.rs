@@ -120,11 +120,24 @@ impl Network {
     /// Those of the projections with these `indices` whose synapses have a variable of this `name`, each with that variable.
     /// It is an error if they all lack it.
     pub fn with_variable(&self, indices: &[usize], name: &str) -> Result<Vec<(usize, SynapseVariable)>> {
+        let shows = |index: usize, name: &str| {
+            name != SynapseVariable::WEIGHT
+                || self.projections[index].synapse_equations().is_none_or(|it| it.has_weight)
+        };
         let with = |&index: &usize| Some((index, self.projections[index].variable(name).ok()?));
-        let found = Vec::from_iter(indices.iter().filter_map(with));
+        let found = Vec::from_iter(indices.iter().filter(|&&it| shows(it, name)).filter_map(with));
         if found.is_empty() && !indices.is_empty() {
-            let known =
-                BTreeSet::from_iter(indices.iter().flat_map(|&it| self.projections[it].variable_names()));
+            let shown = |&index: &usize| {
+                self.projections[index].variable_names().into_iter().filter(move |it| shows(index, it))
+            };
+            let known = BTreeSet::from_iter(indices.iter().flat_map(shown));
+            if name == SynapseVariable::WEIGHT {
+                let fix = match known.is_empty() {
+                    true => "read them in the script that has made the model".to_owned(),
+                    false => format!("choose a variable from {}", Vec::from_iter(known).join(", ")),
+                };
+                return Err(ModelError::invalid("the w of these synapses is not their weight", fix));
+            }
             return Err(ModelError::unknown("variable of these synapses", name, &Vec::from_iter(known)));
         }
         Ok(found)

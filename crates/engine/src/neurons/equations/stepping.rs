@@ -117,6 +117,9 @@ impl<'a> Stepper<'a> {
     ) {
         let EquationScratch { workspace, inputs, silent, .. } = &mut output.equations;
         workspace.step = input.step;
+        if !input.sums.ordered.is_empty() {
+            workspace.ordered.begin(&mut input.sums.ordered, self.neurons.len);
+        }
         inputs.add_sums(self.neurons, &strip, input);
         let silent_step = self.silent_step(input).filter(|_| self.stage.silent_pauses.get().steps_left == 0);
         if let Some(silent_step) = silent_step.filter(|_| strip.start == 0) {
@@ -143,6 +146,7 @@ impl<'a> Stepper<'a> {
             let neurons = output.equations.workspace.resume(self.step_programs(), &mut room);
             self.finish_scattered(neurons, state, output);
         }
+        output.equations.workspace.ordered.end();
         if let Some(nth) = self.stage.running.take()
             && let Some(Some(silent_step)) = self.code.silent_steps[nth].get()
         {
@@ -165,7 +169,8 @@ impl<'a> Stepper<'a> {
     }
 
     fn step_programs(&self) -> &StepPrograms {
-        self.code.programs.get_or_init(|| StepPrograms::new(self.neurons.level, self.routine))
+        let receptors = self.neurons.programs.compiled.receptors.len();
+        self.code.programs.get_or_init(|| StepPrograms::new(self.neurons.level, self.routine, receptors))
     }
 
     fn step_silent_neurons(

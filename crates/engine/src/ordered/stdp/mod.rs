@@ -26,6 +26,7 @@ mod equations;
 mod event_values;
 mod forgetting;
 mod helping;
+mod in_order;
 mod intervals;
 mod old_groups;
 mod pairing;
@@ -267,6 +268,13 @@ impl OrderedInput for StdpInput {
                 false => pending.deliver(sums),
             }
         }
+        for synapses in self.projections.iter_mut().map(|it| &mut it.synapses) {
+            match (synapses.are_undelayed(), &mut synapses.in_order) {
+                (true, Some(queue)) if queue.has_due() => sums.add_early(|sums| queue.deliver(sums)),
+                (_, Some(queue)) => queue.deliver(sums),
+                (_, None) => {}
+            }
+        }
     }
 
     fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums, scratch: &mut OrderedScratch) {
@@ -274,8 +282,9 @@ impl OrderedInput for StdpInput {
             self.projections.iter_mut().filter(|it| it.steps_done == 0 && !it.synapses.is_empty())
         {
             // With a latency, the spikes that it will take next are not known yet, and none of their events is due so soon.
-            // Nor does a sample show early input.
+            // Nor does a sample show early input, or that of an ordered receptor.
             if !projection.synapses.are_undelayed()
+                && projection.synapses.in_order.is_none()
                 && projection.synapses.lookahead
                     == projection.synapses.table.least_delay + projection.synapses.input_lag
             {
@@ -323,6 +332,7 @@ impl OrderedInput for StdpInput {
             projection.assignments.all.clone_from(&network.projections[projection.index].assignments);
             (projection.steps_done, projection.synapses.fault, projection.synapses.invalid) = (0, None, None);
             projection.rule.set_caught_up(0);
+            projection.synapses.in_order.iter_mut().for_each(|queue| queue.clear());
         }
         self.pending.iter_mut().for_each(PendingEvents::clear);
         self.behind = None;

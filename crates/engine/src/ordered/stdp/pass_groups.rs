@@ -92,7 +92,7 @@ impl StdpInput {
                     pass: nth,
                     step: 0,
                     time: Some(0),
-                    flushes: false,
+                    least_value: None,
                     keys: &passes.keys,
                     sources: None,
                     read: &|_, _| (),
@@ -220,7 +220,8 @@ impl StdpInput {
                     pass: nth,
                     step,
                     time: time.or((now == step).then_some(0)),
-                    flushes: now < step && step.is_multiple_of(FLUSH_EVERY),
+                    least_value: (now < step && step.is_multiple_of(FLUSH_EVERY))
+                        .then_some(synapses.least_value),
                     keys,
                     sources,
                     read: &read,

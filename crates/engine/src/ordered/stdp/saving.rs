@@ -13,6 +13,7 @@ use ranvier_wiring::{Listing, SynapseTable};
 
 use super::decay::traced_spikes;
 use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
+use super::in_order::OrderedQueue;
 use super::projection::{PlasticProjection, Rule, receptor_of};
 use super::synapses::WEIGHT;
 use super::target_variables::TargetVariables;
@@ -84,6 +85,7 @@ impl StdpInput {
             + archived * SPIKE_BYTES
             + self.targets.variables.saved_len(&places) * size_of::<f64>()
             + self.pending.iter().map(|pending| pending.saved_bytes(share)).sum::<usize>()
+            + self.ordered_queues().map(|queue| queue.saved_bytes(share, places.len())).sum::<usize>()
     }
 
     pub(super) fn columns(&mut self, places: Range<usize>, threads: Threads) -> Vec<StateColumn> {
@@ -128,7 +130,12 @@ impl StdpInput {
         }
         columns.extend(self.targets.variables.save(&self.prefix, places.clone()));
         columns.extend(self.pending.iter().flat_map(|pending| pending.save(&places)));
+        columns.extend(self.ordered_queues().flat_map(|queue| queue.save(&places)));
         columns
+    }
+
+    fn ordered_queues(&self) -> impl Iterator<Item = &OrderedQueue> {
+        self.projections.iter().filter_map(|it| it.synapses.in_order.as_deref())
     }
 
     /// Takes over the saved `states`, all of whose neurons must be its targets.
@@ -158,6 +165,8 @@ impl StdpInput {
                     .for_each(|at| variables.take_event(nth, place, events[at].step, events.len() - 1 - at));
             }
         }
+        let mut queues = self.projections.iter_mut().filter_map(|it| it.synapses.in_order.as_mut());
+        queues.try_for_each(|queue| queue.load(first, states))?;
         self.pending.iter_mut().try_for_each(|pending| pending.load(first, states))
     }
 }

@@ -5,8 +5,10 @@ use ranvier_model::{ModelError, NeuronId, Stdp, Step, Value};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::archive::SHIFT;
+use super::in_order::OrderedQueue;
 use crate::FaultKind;
 use crate::fault::first_fault;
+use crate::neurons::least_value;
 
 /// The number of the value that is a synapse's weight as it is read. One that follows equations has more.
 pub const WEIGHT: usize = 0;
@@ -25,6 +27,10 @@ pub struct PlasticSynapses {
     pub sees_target_at_once: bool,
     /// Whether their targets take what they pass on.
     pub passes_on: bool,
+    /// Where that waits if its receptor is ordered.
+    pub in_order: Option<Box<OrderedQueue>>,
+    /// What has decayed below this is set to 0.
+    pub least_value: f64,
     pub counts_a_weight: f64,
     pub passed_bounds: (f64, f64),
     pub table: SynapseTable,
@@ -69,6 +75,11 @@ impl PlasticSynapses {
             axonal_steps: stdp.axonal_steps,
             sees_target_at_once: stdp.axonal_steps == *delays.start(),
             passes_on: projection.passes_on(),
+            in_order: stdp.ends_on_ordered_receptor.then(|| {
+                OrderedQueue::new(listing.index, projection.receptor.index(false), listing.scale.count(1.0))
+                    .into()
+            }),
+            least_value: least_value(&network.populations[projection.target].dynamics),
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),
             table,

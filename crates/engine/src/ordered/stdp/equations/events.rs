@@ -137,7 +137,11 @@ impl PlasticSynapses {
                     least,
                     greatest,
                 });
-                self.pass_on(batch, targets.coming + self.axonal_steps, pass_on);
+                let coming = targets.coming + self.axonal_steps;
+                match &mut self.in_order {
+                    Some(queue) => queue.push(batch, spikes, self.input_lag.wrapping_sub(coming)),
+                    None => self.pass_on(batch, coming, pass_on),
+                }
             }
         }
     }

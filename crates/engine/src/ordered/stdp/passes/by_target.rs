@@ -70,7 +70,7 @@ impl BoundSweep {
                     Output::Terms(nth) => {
                         dispatch!(level, simd => for part in &*parts { part.add(simd, column, &mut sums[nth]) })
                     }
-                    Output::Value(_) if moment.flushes => flush_tiny(column),
+                    Output::Value(_) if let Some(least) = moment.least_value => flush_tiny(column, least),
                     Output::Value(_) => {}
                 }
             }

@@ -61,8 +61,8 @@ pub struct Moment<'a> {
     pub step: Step,
     /// The synapses' own time, in steps. Before their time 0 they only add up their sums.
     pub time: Option<Step>,
-    /// Whether the values that it changes are set to 0 if they have all but decayed. Only the step pass ever does that.
-    pub flushes: bool,
+    /// The values that it changes are set to 0 if they have decayed below this. Only the step pass ever does that.
+    pub least_value: Option<f64>,
     pub keys: &'a PassKeys,
     pub sources: Option<&'a SourceReader>,
     /// Gives the present values of one of the targets' variables that the model reads.

@@ -1,0 +1,71 @@
+//! Receptors that take each weight as it was passed on, one after the other.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use proptest::test_runner::TestRunner;
+use ranvier_model::{ListColumns, Model};
+use serde_json::{Value as Json, json};
+
+use crate::ensemble::run_alone;
+use crate::short_term::{SOURCES, STEPS, TARGETS, assert_same_in_any_way, sources};
+use crate::{network, synapses, with};
+
+/// Each of these `projections` ends on neurons whose voltage is what a step's spikes make of 0. Any other order gives another.
+fn model(projections: &[Json]) -> Json {
+    let own = json!({"equations": "V_m : 1\nx : 1", "receptors": {"x": "x = 0.7*x + weight"},
+        "ordered_receptors": ["x"], "update": "V_m = x; x = 0"});
+    let targets =
+        json!({"name": "B", "size": TARGETS, "model": "own", "record": {"V_m": {"neurons": TARGETS}}});
+    let ends = json!({"source": "A", "target": "B", "synapse_model": "plain"});
+    json!({"neuron_models": {"own": own}, "synapse_models": {"plain": {"equations": "w : 1", "on_pre": "weight = w"}},
+        "populations": [sources(), targets],
+        "projections": Vec::from_iter(projections.iter().map(|it| with(ends.clone(), it.clone())))})
+}
+
+#[test]
+fn weights_of_any_size_arrive_to_the_bit_by_their_time_and_their_source() {
+    let (folder, mut runner) = (tempfile::tempdir().unwrap(), TestRunner::deterministic());
+    let (source, target): (Vec<_>, Vec<_>) = (0..30_000).map(|n| (n % SOURCES, n % 499)).unzip();
+    let weight = Vec::from_iter((0..30_000).map(|n| f64::from(n - 9000) * 10f64.powi(10 - n % 7 * (n % 5))));
+    let (delay_ms, path) = (
+        Vec::from_iter((0..30_000).map(|n| f64::from(1 + n % 23) / 10.0)),
+        folder.path().join("list.parquet"),
+    );
+    ListColumns { source: &source, target: &target, weight: Some(&weight), delay_ms: Some(&delay_ms) }
+        .write(&path)
+        .unwrap();
+    let drawn = json!({"rule": {"fixed_indegree": 40}, "allow_multapses": false, "delay": 3,
+        "weight": {"normal": {"mean": 1, "std": 2}}});
+    let undelayed = json!({"rule": {"fixed_indegree": 90}, "weight": 0.375, "delay": 0});
+    for projections in [vec![json!({"rule": {"list": path}}), drawn], vec![undelayed]] {
+        let network = network(model(&projections));
+        let (run, mut arrivals) = (run_alone(&network, 1, STEPS), BTreeMap::<_, Vec<_>>::new());
+        let mut trains = vec![Vec::new(); SOURCES as usize];
+        run.spikes.iter().for_each(|spike| trains[spike.neuron as usize].push(spike.step));
+        for synapse in synapses(&network, 1) {
+            for step in &trains[synapse.source as usize] {
+                let at = (step + synapse.delay_steps.max(1), synapse.target);
+                arrivals.entry(at).or_default().push(synapse);
+            }
+        }
+        assert!(arrivals.values().filter(|it| it.len() > 3).count() > 3000);
+        for sample in &run.samples {
+            let mut own = arrivals.remove(&(sample.step, sample.neuron)).unwrap_or_default();
+            own.sort_by_key(|it| (Reverse(it.delay_steps), it.source));
+            assert_eq!(sample.value, own.iter().fold(0.0, |x, it| 0.7 * x + it.weight), "{sample:?}");
+        }
+        assert_same_in_any_way(&network, &run, &mut runner);
+    }
+}
+
+#[test]
+fn a_static_synapse_can_bring_only_the_weight_1() {
+    let check = |weight: f64| {
+        let keys =
+            json!({"rule": "all_to_all", "delay": 1, "weight": weight, "synapse_model": "static_synapse"});
+        Model::from_tree(model(&[keys])).and_then(|it| it.check()).map(drop)
+    };
+    check(1.0).unwrap();
+    assert!(check(2.0).unwrap_err().to_string().contains("only a synapse model"));
+}
