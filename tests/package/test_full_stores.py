@@ -1,9 +1,12 @@
-"""A script with a launcher writes its models into its store, which may be full for a moment."""
+"""A script with a launcher writes its models into its store, which may be full or away for a moment."""
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+
+import ranvier as rv
 
 SCRIPT = """
 import os, subprocess, ranvier as rv, ranvier._room as room
@@ -28,3 +31,19 @@ def test_it_waits_for_room(call: str) -> None:
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mounting, "sh", sys.executable, "-c"]
     printed = subprocess.check_output([*command, SCRIPT % call], text=True, timeout=300)
     assert printed.splitlines() == ["waiting for room in the store", "20.0"]
+
+
+def test_a_machine_reads_its_model_again_after_an_error_that_may_pass(model: rv.Model) -> None:
+    model.save(file := Path("model.json").resolve())
+    failing = [
+        "strace",
+        "-fqq",
+        "-otrace",
+        "-P",
+        str(file),
+        "-etrace=openat",
+        "-einject=openat:error=EIO:when=1",
+    ]
+    launch = [sys.executable, "-m", "ranvier", "run", str(file), "--out=store", "--duration=1", "--threads=1"]
+    subprocess.run([*failing, *launch], check=True, timeout=300)
+    assert "INJECTED" in Path("trace").read_text()

@@ -206,6 +206,19 @@ def test_the_end_of_a_run_is_judged_where_no_commit_ends(calm_ms: float, fails: 
             rv.Simulation(model(), store, **QUIET).run(300)
 
 
+def test_a_script_that_ended_just_after_its_calming_hears_of_the_runaway_again() -> None:
+    calls = "wild, run 700, advance 100, calm, run 100"
+    expected = outcomes("other", calls)
+    model, cell = cell_with(WILD)
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        simulation.advance(100)
+        cell.set(I_e=CALM - 3, t_ref=3)
+        model.set("name", "whole")
+        cell.get("V_m")
+    assert list(rv.open("store").models()) == [0, 100]
+    assert outcomes("store", calls) == expected
+
+
 def test_a_script_that_has_kept_the_steps_of_a_runaway_can_read_the_network() -> None:
     def script() -> list[float]:
         model, cell = cell_with(WILD)

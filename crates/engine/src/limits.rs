@@ -41,6 +41,10 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
                 return Err(BuildError::Indegree { projection: index, indegree, limit: MOST_SYNAPSES });
             }
             check_formula(projection)?;
+            if network.past.has_old_lists {
+                // Such a run is only computed again, with the sums that it had, and its log confirms the outcome.
+                continue;
+            }
             let listed = projection.rule.list().map(|_| (projection.clone(), quantum));
             let is_known = listed.as_ref().is_some_and(|listed| undistorted().contains(listed));
             lists.extend(listed);

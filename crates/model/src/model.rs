@@ -34,7 +34,7 @@ impl Model {
     fn load_summarising(path: &Path, which: list::Summarise) -> Result<Self> {
         let file = Some(path.to_owned());
         let read = || {
-            let text = std::fs::read_to_string(path).map_err(|error| {
+            let text = list::patiently(|| std::fs::read_to_string(path)).map_err(|error| {
                 let fix = "give the path of a JSON or TOML model file";
                 ModelError::new(ErrorKind::File, format!("cannot read the model: {error}"), fix)
             })?;

@@ -6,10 +6,11 @@ use std::ops::Range;
 use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
 use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
-use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, Store};
+use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, Store, digest_of_bytes};
 
 use super::stage::Stage;
 use super::{ControlError, Script};
+use crate::control::encode;
 use crate::results::SpikeCursor;
 use crate::{Error, LayoutRequest, Replay};
 
@@ -28,6 +29,11 @@ pub struct Past {
     checked_through: Step,
     /// The warnings that the script has been given about a run of other numerics.
     warnings: BTreeSet<String>,
+}
+
+/// What an answer is saved under: the encoded query that was `asked`, and the edits of the `input` before it.
+pub fn question(input: &Input, asked: &[u8]) -> Digest {
+    input.edit_summary().map(|edits| edits.digest).unwrap_or_default() + digest_of_bytes(&[], asked)
 }
 
 /// For a `model` that a store has.
@@ -118,20 +124,15 @@ impl Past {
     }
 
     /// What the ranks would answer to a `query` where the script stands, with the `network` of its `stage`. It is computed
-    /// unless it was saved for this `question`, which stands for the query and the edits before it. It also tells
-    /// whether the answer was saved.
+    /// unless it was saved, and this also tells which.
     pub async fn answer(
         &mut self,
         stage: &Stage,
         network: impl Future<Output = Result<Network, Error>>,
-        question: Digest,
         query: &Query,
     ) -> Result<(Answer, bool), Error> {
         let step = stage.step;
-        let saved = self.input_at(step).await?.answers.into_iter().find(|(asked, _)| *asked == question);
-        if let Some(saved) = saved.and_then(|(_, answer)| postcard::from_bytes(&answer).ok())
-            && self.has_model(step, stage).await?
-        {
+        if let Some(saved) = self.saved_answer(stage, query).await? {
             return Ok((saved, true));
         }
         let start = self.store.nearest_state(&self.history, step).await?;
@@ -146,6 +147,34 @@ impl Past {
         let answer = replay.read_with(&network.await?, query)?;
         self.replay = Some(replay);
         Ok((answer, false))
+    }
+
+    /// The answer that the run's own script was given, once it had made as many of its edits at this step as lead to the model
+    /// of our `stage`. Another release may have spelt those edits differently.
+    async fn saved_answer(&mut self, stage: &Stage, query: &Query) -> Result<Option<Answer>, Error> {
+        let (step, asked) = (stage.step, encode(query));
+        let Input { edits, answers, .. } = self.input_at(step).await?;
+        let find = |input: &Input| {
+            let question = question(input, &asked);
+            postcard::from_bytes(&answers.iter().find(|(asked, _)| *asked == question)?.1).ok()
+        };
+        if let Some(saved) = find(&stage.input)
+            && self.has_model(step, stage).await?
+        {
+            return Ok(Some(saved));
+        }
+        for made in (0..=edits.len()).filter(|_| !answers.is_empty()) {
+            let input = Input { step, edits: edits[..made].to_vec(), ..Input::default() };
+            let Some(saved) = find(&input) else { continue };
+            let mut theirs = self.editor_at(step).await?;
+            input.apply_to(&mut theirs)?;
+            if differences_after(self.history.header(), &theirs.model(), &stage.editor.model(), step)
+                .is_empty()
+            {
+                return Ok(Some(saved));
+            }
+        }
+        Ok(None)
     }
 
     /// Warns the `script` once that it is given the results of other numerics, and once that any which were not stored
@@ -240,6 +269,11 @@ impl Past {
             Ok(replay.counts_in_window().to_vec())
         };
         first_runaway(store, history, network, start..end, ends_launch.then_some(counts_at_end)).await
+    }
+
+    /// Whether the run took on a whole model at its last commit, and that is before `end`.
+    pub fn ends_with_change_before(&self, end: Step) -> bool {
+        self.next_change(self.history.committed()) < end
     }
 
     /// The first step from `start` on at which the run took on a whole model.

@@ -214,8 +214,9 @@ impl Controller {
         self.judge_stored_steps(script).await?;
         let has_failed = self.course.failed.is_pending();
         if let Some(past) = &mut self.course.past
-            // A launch can compare only whole models with the store's, and knows nothing of earlier calls.
-            && (has_failed || past.next_edit(step, until).await? < until)
+            // A launch can compare only whole models with the store's, knows nothing of earlier calls, and would be
+            // refused for a change that has not computed a step.
+            && (has_failed || past.ends_with_change_before(until) || past.next_edit(step, until).await? < until)
         {
             let (run, committed) = (past.history.run(), past.history.committed());
             let reached = self.stored_through(until).await?;

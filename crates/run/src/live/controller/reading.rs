@@ -2,12 +2,10 @@
 
 use ranvier_model::{Answer, Query};
 use ranvier_request::other_numerics;
-use ranvier_store::digest_of_bytes;
 
 use super::Controller;
 use crate::control::encode;
-use crate::live::past::{end_of_run, start_of_changed_run};
-use crate::live::stage::Stage;
+use crate::live::past::{end_of_run, question, start_of_changed_run};
 use crate::live::{ControlError, Script};
 use crate::{Error, Replay};
 
@@ -43,18 +41,13 @@ impl Controller {
         if may_recur && usual.iter().all(|(usual, _)| *usual != asked) {
             usual.push((asked.clone(), query.clone()));
         }
-        let question = |stage: &Stage| {
-            stage.input.edit_summary().map(|edits| edits.digest).unwrap_or_default()
-                + digest_of_bytes(&[], &asked)
-        };
         let answer = loop {
             if let Some((_, answer)) = self.course.answers.iter().find(|(known, _)| *known == asked) {
                 break answer.clone();
             } else if self.is_in_the_past(script).await? {
                 let (past, stage) = (self.course.past.as_mut().expect("the script is in it"), &self.stage);
                 self.asked.hold(Some(past.history.run())).await;
-                let (answer, is_saved) =
-                    past.answer(stage, self.asked.network(stage), question(stage), query).await?;
+                let (answer, is_saved) = past.answer(stage, self.asked.network(stage), query).await?;
                 past.warn_of_numerics(is_saved, script)?;
                 break answer;
             } else if let Some(answer) = self.read_stored_state(query).await? {
@@ -63,7 +56,7 @@ impl Controller {
             self.instruct(self.step(), vec![(asked.clone(), query.clone())], None, script).await?;
         };
         let (question, saved, answers) =
-            (question(&self.stage), encode(&answer), &mut self.stage.input.answers);
+            (question(&self.stage.input, &asked), encode(&answer), &mut self.stage.input.answers);
         if saved.len() <= LARGEST_SAVED_ANSWER && answers.iter().all(|(known, _)| *known != question) {
             answers.push((question, saved));
         }
