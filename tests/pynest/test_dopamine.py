@@ -85,3 +85,36 @@ def test_many_spikes_may_come_just_before_the_end_of_an_interval(nest: Any, both
         return cells.V_m
 
     assert_same(*both(script))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_new_weight_meets_the_bounds_anew(both: Both, seed: int) -> None:
+    """NEST takes it through all events since its source's last spike."""
+
+    def script(nest: Any) -> Any:
+        random, seen = np.random.default_rng(seed), []
+
+        def trains(size: int, spikes: int) -> Any:
+            times = [{"spike_times": np.unique(random.integers(1, 1500, spikes)) / 10} for _ in range(size)]
+            nest.Connect(
+                nest.Create("spike_generator", size, times),
+                cells := nest.Create("parrot_neuron", size),
+                "one_to_one",
+            )
+            return cells
+
+        volume = nest.Create("volume_transmitter", params={"deliver_interval": 10_000})
+        nest.Connect(trains(1, 12), volume)
+        shared = {"volume_transmitter": volume, "Wmin": 0.2, "Wmax": 2.0, "b": 0.03, "A_plus": 2.0}
+        nest.CopyModel("stdp_dopamine_synapse", "own", shared | {"receptor_type": 1})
+        heaviest = 3.0 if seed % 2 else 2.0
+        first = {"weight": random.uniform(0.2, heaviest, (3, 4)), "c": random.normal(0, 3, (3, 4))}
+        nest.Connect(sources := trains(4, 4), trains(3, 15), syn_spec={"synapse_model": "own", **first})
+        for duration in 25.0, 10.4, 30.6, 40.0, 50.0:
+            nest.Simulate(duration)
+            seen.append(synapses(nest.GetConnections(synapse_model="own")))
+            for source in sources[:3]:
+                nest.GetConnections(source).weight = random.uniform(0.2, heaviest)
+        return seen
+
+    assert_same(*both(script))

@@ -228,3 +228,142 @@ def test_a_parameter_of_the_state_is_refused_at_its_set(nest: Any) -> None:
     with pytest.raises(nest.Unsupported, match="a new Wmax"):
         nest.GetConnections().Wmax = 50.0
     nest.Simulate(2.0)
+
+
+DECAY = rv.NeuronModel(
+    "decay",
+    "V_m : mV\nP : 1 (constant)\nsteps : 1",
+    params={"tau": 10, "is_slow": False},
+    initial="P = exp(-dt/(2*tau if is_slow else tau)); V_m = 10*mV; steps = 1*ms/dt",
+    update="V_m *= P",
+)
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+def test_initial_sees_the_resolution(nest: Any, is_read_first: bool) -> None:
+    nest.Install(DECAY)
+    if is_read_first:
+        assert nest.GetDefaults("decay", "steps") == 10
+    nest.resolution = 0.5
+    defaults = nest.GetDefaults("decay")
+    assert defaults["steps"] == 2
+    cells = nest.Create("decay") + nest.Create("decay", params=defaults)
+    nest.Simulate(10.0)
+    assert cells.V_m == pytest.approx([10 / np.e] * 2)
+    assert cells.steps == (2, 2)
+
+
+def test_a_constant_follows_the_parameters(nest: Any) -> None:
+    nest.Install(DECAY)
+    nest.CopyModel("decay", "quick", {"tau": 2.0})
+    assert nest.GetDefaults("quick", "P") == pytest.approx(np.exp(-0.05))
+    cells = nest.Create("decay", 3, {"tau": [5.0, 10.0, 10.0], "is_slow": [False, False, True]})
+    cells += nest.Create("quick")
+    nest.Simulate(10.0)
+    cells[1].tau = 5.0
+    cells += nest.Create("decay", params={"tau": 2.5})
+    nest.Simulate(10.0)
+    assert cells.V_m == pytest.approx(10 * np.exp([-4, -3, -1, -10, -4]))
+    with pytest.raises(nest.Unsupported, match="follows from its parameters"):
+        cells.P = 0.5
+    with pytest.raises(nest.Unsupported, match="follows from its parameters"):
+        nest.SetDefaults("decay", {"P": 0.5})
+
+
+def test_i_and_n_count_the_neurons_of_one_create(nest: Any) -> None:
+    keys: Any = {"params": {"k": 1}, "initial": "first = 10*N + i; c = k*i", "update": "V_m = (100*N + i)*mV"}
+    nest.Install(rv.NeuronModel("ring", "V_m : mV\nfirst : 1\nc : 1 (constant)", **keys))
+    cells = nest.Create("ring", 3) + nest.Create("ring", 2)
+    cells[2].set(tau_minus=30.0, k=4.0)
+    assert cells.first == (30, 31, 32, 20, 21)
+    nest.Simulate(1.0)
+    assert cells.get(["V_m", "first", "c"]) == {
+        "V_m": (300, 301, 302, 200, 201),
+        "first": (30, 31, 32, 20, 21),
+        "c": (0, 1, 8, 0, 1),
+    }
+
+
+def test_noise_is_shared_by_the_neurons_of_one_create(nest: Any) -> None:
+    nest.Install(rv.NeuronModel("common", "z : 1 (shared)", update="z = rand()"))
+    first, second = nest.Create("common", 2), nest.Create("common", 2)
+    first[1].tau_minus = 30.0
+    nest.Connect(second, first, syn_spec="stdp_synapse")
+    with pytest.raises(nest.Unsupported, match="different values of tau_minus"):
+        nest.Simulate(1.0)
+
+    nest.ResetKernel()
+    first, second = nest.Create("common", 2), nest.Create("common", 2)
+    first[1].tau_minus = 30.0
+    nest.Simulate(1.0)
+    assert first.z[0] == first.z[1] != second.z[0] == second.z[1]
+
+
+ACTIVE = [
+    rv.NeuronModel(
+        "active",
+        "dV_m/dt = (E - V_m  # the drive: constant\n    )/(10*ms) : mV (unless refractory)",
+        params={"E": 20},
+        threshold="V_m > 15*mV  # fires",
+        reset="V_m = 0*mV",
+        refractory=2,
+        method=method,
+    )
+    for method in ("exact", "euler", "exponential_euler", "rk4", "rkf45")
+]
+ACTIVE += [
+    rv.NeuronModel("active", "dV_m/dt = (E - 18)*(1 + V_m**2)*(E < 20 or 9) : 1", params={"E": 20}),
+    rv.NeuronModel(
+        "active",
+        "V_m : 1\ngain : 1\nn : 1 (shared)",
+        params={"E": 20},
+        update="n += 1; gain = 1e3 if E == 20 else 0.5\nV_m = n + V_m*gain",
+        threshold="n > 0",
+    ),
+]
+
+
+@pytest.mark.parametrize("model", ACTIVE)
+def test_a_late_neuron_begins_when_it_is_created(nest: Any, model: rv.NeuronModel) -> None:
+    def after(pause: float) -> Any:
+        nest.ResetKernel()
+        nest.Install(model)
+        nest.Create("iaf_psc_exp")
+        nest.Simulate(pause)
+        cells = nest.Create("active", 2)
+        cells.E = [18.01, 17.99]
+        nest.Connect(cells, recorder := nest.Create("spike_recorder"))
+        nest.Simulate(30.0)
+        return cells.V_m, np.sort(recorder.events["times"]) - pause
+
+    assert_same(after(50.0), after(0.0))
+
+
+@pytest.mark.parametrize("name", ["own_rate_ipn", "own_poisson_generator"])
+def test_the_names_of_a_neuron_mean_nothing(nest: Any, name: str) -> None:
+    keys: Any = {"threshold": "V_m > interval + targets", "reset": "V_m = 0"}
+    keys |= {"params": {"interval": 1, "targets": 0}, "receptors": {"input": "V_m += weight"}}
+    nest.Install(rv.NeuronModel(name, "V_m : 1", **keys))
+    cells = nest.Create(name, 2)
+    nest.Connect(
+        nest.Create("spike_generator", params={"spike_times": [2.0]}), cells[0], syn_spec={"weight": 9}
+    )
+    nest.Connect(cells[0], cells[1], syn_spec={"weight": 0.5})
+    nest.Simulate(1.0)
+    cells.set(interval=2.0, targets=1.0)
+    nest.Simulate(9.0)
+    assert cells.V_m == (0, 0.5)
+
+
+def test_the_names_of_a_synapse_mean_nothing(nest: Any) -> None:
+    equations = "w : 1\nstart : 1\ndslow/dt = -slow/tau_minus_triplet_post : 1 (event-driven)"
+    keys: Any = {"params": {"u": 1, "first": 2}, "on_pre": "w += u*start", "on_post": "slow += 1"}
+    nest.Install(rv.SynapseModel("own", equations, initial="start = first", **keys))
+    nest.Connect(cell := nest.Create("my_lif"), cell, syn_spec="own")
+    nest.Simulate(2.0)
+    assert nest.GetConnections().get()["u"] == 1
+    with pytest.raises(nest.Unsupported, match="a new first"):
+        nest.GetConnections().first = 3.0
+    with pytest.raises(nest.Unsupported, match="a new tau_minus_triplet"):
+        cell.tau_minus_triplet = 50.0
+    nest.Simulate(2.0)

@@ -199,3 +199,25 @@ def test_a_few_values_give_projections_in_their_order_so_that_old_stores_resume(
     nest.Connect(cells, cells, "one_to_one", {"synapse_model": "stdp_synapse", "alpha": np.array(alphas)})
     nest.Simulate(1.0)
     assert [it["params"]["alpha"] for it in nest.get_run().model.to_dict()["projections"]] == sorted(alphas)
+
+
+@pytest.mark.parametrize("name", ["tau_x", "x_bar", "Wmax"])
+def test_clopath_synapses_may_each_have_their_own_value(both: Both, name: str) -> None:
+    def script(nest: Any) -> Any:
+        nest.set(min_delay=1.0, max_delay=5.0)
+        sources = nest.Create("iaf_psc_exp", 20, {"I_e": 900.0})
+        target = nest.Create("aeif_psc_delta_clopath", params={"I_e": 1000.0})
+        own = {"synapse_model": "clopath_synapse", "weight": 0.1, name: [np.linspace(5, 30, 20)]}
+        nest.Connect(sources, target, syn_spec=own)
+        nest.Simulate(50.0)
+        return synapses(nest.GetConnections())
+
+    assert_same(*both(script), within=1e-5)
+
+
+def test_the_state_of_a_synapse_onto_a_parrot_is_refused(nest: Any) -> None:
+    nest.Connect(nest.Create("parrot_neuron"), nest.Create("parrot_neuron"), syn_spec="tsodyks2_synapse")
+    nest.Simulate(5.0)
+    with pytest.raises(nest.Unsupported, match="onto parrots"):
+        nest.GetConnections().get("x")
+    nest.Simulate(5.0)

@@ -61,6 +61,7 @@ _NEAREST_NEIGHBOUR = [
         "gained = min(share + lambda*(1 - min(share, 1))**mu_plus*pre, 1) - w/Wmax",
     ),
 ]
+_DOPAMINE = [("on_pre", "w += is_kept*gain", "w = clip(w + gain, Wmin, Wmax) if is_kept > 0 else w")]
 _REPLACEMENTS = {
     "stdp_nn_symm_synapse": _NEAREST_NEIGHBOUR,
     "stdp_nn_pre_centered_synapse": _NEAREST_NEIGHBOUR,
@@ -80,9 +81,8 @@ _REPLACEMENTS = {
             "seen = potentiated_post",
         ),
     ],
-    "stdp_dopamine_synapse_in_intervals": [
-        ("on_pre", "w += is_kept*gain", "w = clip(w + gain, Wmin, Wmax) if is_kept > 0 else w"),
-    ],
+    "stdp_dopamine_synapse_in_intervals": _DOPAMINE,
+    "stdp_dopamine_synapse_in_long_intervals": _DOPAMINE,
 }
 
 

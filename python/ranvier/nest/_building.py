@@ -10,7 +10,14 @@ from typing import Any
 import numpy as np
 
 from ranvier.equations import NeuronModel, SynapseModel
-from ranvier.nest import _connecting, _difference_checks, _pairings, _properties, _synapse_collection
+from ranvier.nest import (
+    _connecting,
+    _difference_checks,
+    _initial_values,
+    _pairings,
+    _properties,
+    _synapse_collection,
+)
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
@@ -51,7 +58,10 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
         _difference_checks.check_create()
         layer = None if positions is None else Layer.of(positions, int(n))
         size = len(layer.positions) if layer else int(n)
+        starts = _initial_values.of_new_nodes(found, size, layer, kernel.network.dt)
         nodes = NodeCollection._of(kernel.network.nodes.add(found, size, layer))
+        for name, values in starts.items():
+            nodes._parts[0].block.put_each(name, np.arange(size), values)
         nodes.set(params)
         return nodes
 
@@ -157,7 +167,7 @@ def SetDefaults(model: str, params: Any, val: Any = None) -> None:
         if learns(kind.base):
             # Bounds may be set one by one, and only have to fit each other at the first `Simulate`.
             check_params(kind.with_values(shared | {"Wmin": 0.0, "Wmax": 1.0}), network.dt)
-    found.defaults |= values
+    found.set_defaults(values, network.dt)
     network.note_values()
     if "weight" in shared:
         GetConnections(synapse_model=model).set(weight=shared.pop("weight"))
@@ -169,7 +179,7 @@ def CopyModel(existing: str, new: str, params: Mapping[str, Any] | None = None) 
     """Add a model that has the defaults of another, but for these."""
     catalog = kernel.network.catalog
     values = _properties.converted_defaults(catalog[existing], params or {})
-    catalog.copy(existing, new).defaults |= values
+    catalog.copy(existing, new).set_defaults(values, kernel.network.dt)
     kernel.network.note_values()
 
 

@@ -6,12 +6,12 @@ parameters, but not for many. So many sets become one kind, whose values are `By
 
 from __future__ import annotations
 
-import re
 from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
 
+from ranvier._fronts.library import library_synapses
 from ranvier.nest import _installed
 from ranvier.nest._arrays import Floats, Ints, groups
 from ranvier.nest._network import Network
@@ -85,9 +85,11 @@ def _listable(network: Network, kind: Kind) -> list[str]:
     models = (it.model for it in network.nodes.blocks) if kind.receptor else ()
     if any(it.fixed.get("receptor_types", {}).get("NMDA") == kind.receptor for it in models):
         return []
-    common = network.catalog[kind.model].shared | (set() if kind.base in _BUILT_IN else {"Wmin", "Wmax"})
-    if own := _installed.models.get(kind.base):
-        common = frozenset(re.findall(r"\w+", str([own.definition.get(it) for it in _FOR_ALL_SYNAPSES])))
+    common = network.catalog[kind.model].shared
+    if kind.base not in _BUILT_IN:
+        own = _installed.models.get(kind.base)
+        definition = own.definition if own else library_synapses().get(kind.base, {}).get("definition")
+        common |= _installed.names_in(definition, _FOR_ALL_SYNAPSES) if definition else {"Wmin", "Wmax"}
     return [name for name, _ in kind.params if name not in common]
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from fnmatch import fnmatchcase
@@ -13,7 +14,7 @@ import numpy as np
 
 from ranvier import _native
 from ranvier._fronts.library import library_neurons, library_synapses
-from ranvier._tree import Tree, to_json
+from ranvier._tree import DEFAULT_DT, Tree, to_json
 from ranvier.equations import NeuronModel, SynapseModel
 from ranvier.nest import _coupling, _installed
 from ranvier.nest._errors import NESTErrors, refuse, unknown
@@ -45,6 +46,7 @@ class Model:
         fixed: What can be read, and set only to the value that it has.
         variables: Those of the `defaults` that change as time passes.
         shared: Those of the `defaults` that all its synapses have in common, also if they are set later.
+        unset: Those variables of an installed neuron whose default the script has left to its `initial`.
     """
 
     name: str
@@ -54,6 +56,7 @@ class Model:
     fixed: dict[str, Any] = field(default_factory=dict)
     variables: frozenset[str] = frozenset()
     shared: frozenset[str] = frozenset()
+    unset: frozenset[str] = frozenset()
 
     @property
     def is_device(self) -> bool:
@@ -64,6 +67,24 @@ class Model:
     def is_installed(self) -> bool:
         """Whether the script has written its equations, so that NEST's conventions for names do not apply."""
         return self.base in _installed.models
+
+    @property
+    def is_collective(self) -> bool:
+        """Whether its equations concern all neurons of a call of `Create` together."""
+        return self.is_installed and _installed.models[self.base].is_collective
+
+    def set_defaults(self, values: Mapping[str, Any], dt: float) -> None:
+        """Take new defaults, and work out those of an installed neuron that follow from them and `dt`."""
+        defaults, unset = self.defaults | dict(values), self.unset - values.keys()
+        if self.is_installed and self.role == Role.NEURON:
+            own = _installed.models[self.base]
+            found = own.at_start(unset - own.internals, dt, 1, {})
+            defaults |= {name: it.item() for name, it in found.items() if it.item() != defaults[name]}
+            params = {it: defaults[it] for it in own.params}
+            initial = {it: defaults[it] for it in (own.computed | self.variables - unset) - own.internals}
+            found = own.at_start(own.internals, dt, 1, {"params": params, "initial": initial})
+            defaults |= {name: it.item() for name, it in found.items()}
+        self.defaults, self.unset = defaults, unset
 
 
 _NONE = np.empty(0)
@@ -170,14 +191,22 @@ class Catalog:
     def __init__(self) -> None:
         self._models: dict[str, Model] = {}
         self._copies: list[str] = []
+        self._dt = DEFAULT_DT
 
     def __getitem__(self, name: str) -> Model:
         if isinstance(name, NeuronModel | SynapseModel):
             raise TypeError(f'give this model to nest.Install, and then use its name, "{name.name}"')
         if name not in self._models:
-            model = original(name)
-            self._models[name] = replace(model, defaults=dict(model.defaults))
+            model = replace(original(name))
+            model.set_defaults({}, self._dt)
+            self._models[name] = model
         return self._models[name]
+
+    def set_resolution(self, dt: float) -> None:
+        """Work out the defaults that follow from it."""
+        self._dt = dt
+        for model in (it for it in self._models.values() if it.is_installed):
+            model.set_defaults({}, dt)
 
     def copy(self, existing: str, name: str) -> Model:
         """Add a model with the present defaults of another."""
@@ -314,7 +343,8 @@ def _installed_neuron(name: str, own: _installed.Installed) -> Model:
     fixed |= {"element_type": "neuron", "recordables": recordables}
     if needs_receptor_type(receptors):
         fixed["receptor_types"] = {it: number for number, it in enumerate(receptors, 1)}
-    return Model(name, name, Role.NEURON, defaults, fixed, frozenset(own.variables))
+    variables = frozenset(own.variables)
+    return Model(name, name, Role.NEURON, defaults, fixed, variables, unset=variables)
 
 
 def needs_receptor_type(receptors: list[str]) -> bool:

@@ -10,6 +10,7 @@ from __future__ import annotations
 from typing import Any
 
 from ranvier import _native
+from ranvier._fronts.library import library_neurons
 from ranvier._tree import Tree, parse
 from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors
@@ -32,7 +33,7 @@ _TERMS = {
 
 def is_rate_unit(base: str) -> bool:
     """Tell whether the neurons of this model have a rate in the place of spikes."""
-    return base.endswith("_rate_ipn")
+    return base.endswith("_rate_ipn") and base in library_neurons()
 
 
 def neuron_model(base: str) -> Tree | None:

@@ -14,6 +14,9 @@ from ranvier.nest._synapses import Kind
 
 NAME = "stdp_dopamine_synapse_in_intervals"
 
+LONG = "stdp_dopamine_synapse_in_long_intervals"
+"""The rule for an interval of more than one `min_delay`, within which a script may set weights."""
+
 CARRIED = "carried"
 """The variable with the weight that the last spike has carried."""
 
@@ -24,7 +27,7 @@ BEFORE_END = "before_end"
 # call and the spike's own, `on_post` gets the target's spikes up to the `last_end` again. Those of the very
 # step are counted as the `latest`, since they are no pair. The others leave the `post` trace if `probing` is
 # 1. It is 2 if they have done so for an earlier spike.
-_RULE = {
+_RULE: Tree = {
     "equations": """
         w : 1
         dgain/dt = c*(n - b) : 1 (event-driven)
@@ -70,11 +73,33 @@ _RULE = {
     "requires": "tau_plus > 0; tau_c > 0; tau_n > 0; Kplus >= 0; interval > 0",
 }
 
+# NEST takes a new weight through all events since the source's last spike, and clips it at each. That
+# comes to clipping it to `least` and `most`, and adding all that it would gain without bounds. Of that, the
+# weight `w_before` has kept the `gain` and has lost the `excess`.
+_CLIP = "gain = clip(w + gain, Wmin, Wmax) - w"
+_CLIP_ANY_WEIGHT = """
+        excess += gain
+        least = clip(least, Wmin - excess, Wmax - excess)
+        most = clip(most, Wmin - excess, Wmax - excess)
+        gain = clip(w_before + gain, Wmin, Wmax) - w_before
+        excess -= gain"""
+_BEGIN_ANEW = "w_before = w; excess = 0; least = -1e300; most = 1e300"
+_LONG_RULE = _RULE | {
+    "equations": f"{_RULE['equations']}\nw_before : 1\nexcess : 1\nleast : 1\nmost : 1",
+    "on_pre": f"""
+        gain = gain if w == w_before else clip(w, least, most) + excess + gain - w
+        {_RULE["on_pre"]}
+        {_BEGIN_ANEW}
+    """,
+    **{it: _RULE[it].replace(_CLIP, _CLIP_ANY_WEIGHT) for it in ("on_post", "on_modulator")},
+    "initial": f"{_RULE['initial']}; {_BEGIN_ANEW}",
+}
+
 
 def synapse_models() -> Tree:
-    """Return the rule's entry for a model file."""
+    """Return the entries of both rules for a model file."""
     params = library_synapses()["stdp_dopamine_synapse"]["params"] | {"interval": 1, "min_delay": 1}
-    return {NAME: _RULE | {"params": params}}
+    return {NAME: _RULE | {"params": params}, LONG: _LONG_RULE | {"params": params}}
 
 
 def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
@@ -83,7 +108,7 @@ def with_rule(network: Network, kind: Kind, keys: Tree) -> Tree:
         return keys
     times = {"interval": network.ms(steps), "min_delay": keys["latency"]}
     return keys | {
-        "synapse_model": NAME,
+        "synapse_model": NAME if steps == network.delay_extremes[0] else LONG,
         "params": keys["params"] | times,
         "deliver_interval": times["interval"],
     }

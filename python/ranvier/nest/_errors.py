@@ -45,9 +45,9 @@ class _Errors:
 NESTErrors = _Errors()
 
 
-def refuse(what: str, advice: str) -> NoReturn:
+def refuse(what: str, advice: str, error: type[Unsupported] = Unsupported) -> NoReturn:
     """Raise the error for something that NEST can do and Ranvier cannot."""
-    raise Unsupported(f"Ranvier does not support {what}; {advice}")
+    raise error(f"Ranvier does not support {what}; {advice}")
 
 
 def unknown(what: str, name: object, known: Iterable[str]) -> str:

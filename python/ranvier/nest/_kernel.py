@@ -17,6 +17,7 @@ from ranvier.errors import ModelError
 from ranvier.nest._catalog import Role
 from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
+from ranvier.nest._limits import check_collectives
 from ranvier.nest._network import Network
 from ranvier.nest._outputs import NEST_VERSION, Files
 from ranvier.nest._pairs import ARGUMENTS
@@ -243,6 +244,7 @@ class Kernel:
             raise NESTErrors.BadParameter("a simulation time cannot be negative")
         if not steps:
             return
+        check_collectives(network)
         if self.runner and not self._failure:
             self.runner.limits.check_changes()
         network.run_starts.append(network.step)

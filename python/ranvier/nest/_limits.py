@@ -86,6 +86,35 @@ def check_neurons(network: Network, copies: Block) -> None:
         raise NESTErrors.BadProperty(error.message) from None
 
 
+def check_collectives(network: Network) -> None:
+    """Refuse new neurons that have to be one population, and differ in what a population has only one of."""
+    for block in network.nodes.blocks:
+        if block.first <= network.simulated_nodes or not block.model.is_collective:
+            continue
+        everyone = np.arange(block.size)
+        for name in (it for it in block.each if is_structural(block, it)):
+            differs = block.differs(name, everyone, block.some(0 * everyone)).any()
+            if differs and (name not in OF_TRACES or _is_learnt_by(network, block.first + everyone, name)):
+                refuse(
+                    f"different values of {name} among the {block.model.name} of one Create, since their "
+                    "equations have i, N or shared variables",
+                    "give all the same, or call Create for each value",
+                )
+
+
+def _is_learnt_by(network: Network, ids: Ints, name: str) -> bool:
+    """Tell whether the state of any synapse onto these neurons depends on this property of theirs."""
+    table = network.table
+    kinds = [table.kinds[it] for it in np.unique(table.kind[table.between(None, ids)])]
+    kinds += [it.kind for it in network.rules if it.may_join(None, ids)]
+    return any(
+        f"{name}_post" in _installed.names_in(own.definition, own.definition)
+        if (own := _installed.models.get(it.base))
+        else learns(it.base) and _OF_LEARNING[name] in it.base
+        for it in kinds
+    )
+
+
 def check_weights(kind: Kind, weights: Floats) -> None:
     """The same for new weights of synapses."""
     low, high = kind.bounds
@@ -110,10 +139,7 @@ class Limits:
         (block, indices, _), network, table = part, self._network, self._table
         ids = block.first + indices
         for name in _OF_LEARNING.keys() & names:
-            changed = ids[block.differs(name, indices, copies)]
-            kinds = [table.kinds[it] for it in np.unique(table.kind[table.between(None, changed)])]
-            kinds += [it.kind for it in network.rules if it.may_join(None, changed)]
-            if any(learns(it.base) and _OF_LEARNING[name] in it.base for it in kinds):
+            if _is_learnt_by(network, ids[block.differs(name, indices, copies)], name):
                 refuse(f"a new {name} after Simulate, where synapses learn", "set it before")
         for name in names if block in self._placement.blocks and block.model.role == Role.NEURON else ():
             if np.size(block.value(name, indices[0])) != np.size(copies.value(name, 0)):

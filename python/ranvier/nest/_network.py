@@ -159,6 +159,7 @@ class Network:
     def set_grid(self, dt: float, tics_per_ms: float) -> None:
         """Take a new resolution, and move the defaults that do not fit it as NEST does."""
         self.dt, self.tics_per_ms = dt, tics_per_ms
+        self.catalog.set_resolution(dt)
         for name in self.catalog.names(of_synapses=True):
             synapse = self.catalog[name].defaults
             synapse["delay"] = self.ms(self.steps("a delay", synapse["delay"], rounds_up=True))

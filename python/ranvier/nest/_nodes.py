@@ -129,7 +129,8 @@ class Nodes:
     def add(self, model: Model, size: int, layer: Layer | None) -> Ints:
         """Add nodes with the defaults of their model, and return their ids."""
         ids = np.arange(self.count + 1, self.count + size + 1)
-        is_open, last = size < _FEWEST_APART and not layer, self.blocks[-1] if self.blocks else None
+        is_open = size < _FEWEST_APART and not (layer or model.is_collective)
+        last = self.blocks[-1] if self.blocks else None
         if is_open and last and last.is_open and last.model is model:
             last.size += size
             last.each = {name: np.resize(it, last.size) for name, it in last.each.items()}

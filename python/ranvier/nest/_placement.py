@@ -146,11 +146,13 @@ class Placement:
     def add_neurons(self, block: Block, places: Ints, *, at_rest: bool) -> list[Tree]:
         """Add them as neurons, and return their entries. Those `at_rest` lack all that can be set later."""
         indices, defaults = block.indices(places), original(block.model.base).defaults
+        # No values are known that keep an installed neuron at rest, so its equations are switched off.
+        is_held, at_rest = at_rest and block.model.is_installed, at_rest and not block.model.is_installed
         structural = [name for name in defaults if is_structural(block, name)]
         # As in NEST, a variable does not follow the parameters from which its default was worked out.
         pinned = _installed.models[block.model.base].computed if block.model.is_installed else ()
         entries = []
-        for start, stop in pairwise(_cuts(block, indices, structural)):
+        for start, stop in pairwise(_cuts(block, indices, [] if block.model.is_collective else structural)):
             own = indices[start:stop]
             tables: Tree = {
                 "params": dict(_AT_REST.get(block.model.base, {}) if at_rest else {}),
@@ -166,6 +168,7 @@ class Placement:
             )
             facts = ([], []) if is_parrot else facts_of(block.model.base, given(**lists))
             tables |= self._add(block, own + block.first, block.model.base, facts)
+            tables |= {"model": _installed.late_name(block.model.base)} if is_held else {}
             entries.append(tables | given(positions=block.layer and block.layer.native(places[start:stop])))
         return entries
 

@@ -38,7 +38,9 @@ def has_one_train(block: Block, indices: Ints) -> Flags:
 
 def is_poisson(block: Block, indices: Ints) -> Flags:
     """Tell for each node whether it sends each target a Poisson train of its own."""
-    return ~has_one_train(block, indices) & block.model.base.endswith("poisson_generator")
+    if block.model.is_installed or not block.model.base.endswith("poisson_generator"):
+        return np.zeros(len(indices), bool)
+    return ~has_one_train(block, indices)
 
 
 class Trains:

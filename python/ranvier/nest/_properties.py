@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from ranvier import _text
-from ranvier.nest import _devices, _difference_checks
+from ranvier.nest import _devices, _difference_checks, _initial_values
 from ranvier.nest._arrays import Ints
 from ranvier.nest._catalog import Model, Role, facts_of
 from ranvier.nest._errors import NESTErrors, UnknownKey, refuse, unknown
@@ -91,6 +91,8 @@ def _changed_copies(part: Part, size: int, values: Mapping[str, Any]) -> tuple[B
         if converted := _for_part(part, size, name, value):
             (copies.put_each if converted[0] else copies.put)(name, np.arange(copies.size), converted[1])
             names.append(name)
+    if names:
+        names += _initial_values.follow_parameters(part, copies, names, kernel.network.dt)
     if names and model.role > Role.PARROT:
         _devices.settle(kernel.network, copies, names)
     if names and (kernel.runner or kernel.is_prepared):
@@ -114,6 +116,8 @@ def converted_defaults(model: Model, values: Mapping[str, Any]) -> dict[str, Any
     values = {
         name: _converted(model, name, it) for name, it in values.items() if _is_settable(model, name, it)
     }
+    for name, it in values.items():
+        _initial_values.check_not_internal(model, name, is_new=not np.array_equal(it, model.defaults[name]))
     prototype = Block(model, 0, 1, None, model.defaults | values, is_open=False, layers_before=0)
     if Role.PARROT < model.role < Role.SYNAPSE:
         _devices.settle(kernel.network, prototype, values)
@@ -187,9 +191,13 @@ def _for_part(part: Part, size: int, name: str, value: Any) -> tuple[bool, Any] 
     if not _is_settable(model, name, value):
         return None
     is_fixed = name in _FIXED_BY_CONNECTING or (name, model.role) == ("offset", Role.METER)
-    if is_fixed and len(kernel.network.table.between(block.first + indices, None)):
+    if (
+        is_fixed
+        and model.role > Role.PARROT
+        and len(kernel.network.table.between(block.first + indices, None))
+    ):
         raise NESTErrors.BadProperty(f"set the {name} of a {model.name} before it is connected")
-    if name in ("senders", "targets") and kernel.network.has_run:
+    if model.role == Role.WEIGHT_RECORDER and name in ("senders", "targets") and kernel.network.has_run:
         refuse(f"new {name} for a weight_recorder after Simulate", "set them before")
     default = model.defaults[name]
     if isinstance(value, Parameter):

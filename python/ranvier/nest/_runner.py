@@ -10,7 +10,7 @@ import numpy as np
 
 from ranvier._fronts.spelling import by_neuron
 from ranvier._tree import Tree
-from ranvier.nest import _signals
+from ranvier.nest import _installed, _signals
 from ranvier.nest._arrays import Ints
 from ranvier.nest._bursts import Bursts
 from ranvier.nest._catalog import Role, learns
@@ -176,6 +176,9 @@ class Runner:
         if has_listed or network.has_drawn or network.has_earlier_seeds or self._translation.feeds.are_random:
             self.ranks.keep_seed()
         self.ranks.start()
+        for population in self.placement.populations if is_late else ():
+            if population.block in added.blocks and population.model in _installed.models:
+                self.ranks.set(population.name, np.arange(population.size), {_installed.EXISTS: 1.0})
         network.has_run, network.simulated_nodes = True, network.nodes.count
 
     def _later(self, step: int, change: Callable[[], None]) -> None:
@@ -216,7 +219,7 @@ class Runner:
                     self._change_channel(channel)
             return
         # Parameters that only fit each other have to reach a neuron together.
-        others = block.model.variables.union(OF_TRACES)
+        others = block.model.variables.union(OF_TRACES, _installed.have_done_their_work(block.model.base))
         of_parameters = [name for name in changes if name not in others]
         for names in filter(None, [of_parameters, *([it] for it in changes if it in block.model.variables)]):
             indices = np.unique(np.concatenate([it for name in names for it in changes[name]]))

@@ -278,7 +278,8 @@ class SynapseCollection:
             {name for name, value in _properties_of(it).items() if not isinstance(value, str)} for it in kinds
         ]
         names = set.intersection(*own or [set()]).union(_OF_ALL)
-        return sorted(names - SYNAPSE_STATE if self._network.has_run else names)
+        are_installed = all(self._network.catalog[it.model].is_installed for it in kinds)
+        return sorted(names - SYNAPSE_STATE if self._network.has_run and not are_installed else names)
 
     def _column(self, name: str) -> Any:
         if name in ("source", "target"):

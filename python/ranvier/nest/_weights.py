@@ -17,7 +17,7 @@ from ranvier._tree import Tree
 from ranvier.nest import _dopamine, _short_term
 from ranvier.nest._arrays import Floats, Ints, groups, repeats_before
 from ranvier.nest._catalog import learns
-from ranvier.nest._errors import refuse
+from ranvier.nest._errors import UnsupportedNow, refuse
 from ranvier.nest._network import Network
 from ranvier.nest._projections import Projection
 from ranvier.nest._ranks import Ranks
@@ -80,15 +80,12 @@ class Weights:
         self.follow_listings()
         numbers, values = self._network.table.projection[rows], np.empty(len(rows))
         for at in groups(numbers):
-            projection = self._projections.all[numbers[at[0]]]
-            if (
-                numbers[at[0]] < 0
-                or projection.relays is not None
-                or not _short_term.applies_to(projection.kind)
-            ):
+            projection = self._projections.all[numbers[at[0]]] if numbers[at[0]] >= 0 else None
+            if not (projection and projection.relays is None and _short_term.applies_to(projection.kind)):
                 refuse(
-                    f"reading the {name} of these synapses of devices",
-                    "read those between neurons",
+                    f"reading the {name} of synapses of devices or onto parrots",
+                    "read those that end on other neurons",
+                    UnsupportedNow,
                 )
             self._follow_equations(projection)
             self._projections.sort(projection)
@@ -101,7 +98,11 @@ class Weights:
         """Make the state of its short-term plasticity readable. The ranks may have to start again."""
         network = self._network
         if network.nodes.are_devices(self._projections.sources(projection)).any():
-            refuse("reading the state of synapses from a generator", "put a parrot_neuron behind that")
+            refuse(
+                "reading the state of synapses from a generator",
+                "put a parrot_neuron behind that",
+                UnsupportedNow,
+            )
         if not projection.bounds:
             # A rule becomes a list when single weights are set, and equations could not follow that change.
             is_set = projection in self._given_weights or (projection.rule and len(projection.rows))
@@ -109,6 +110,7 @@ class Weights:
                 refuse(
                     "reading the state of synapses with drawn parameters, or after setting their weights",
                     "read it once before setting them, or give Connect an array of values",
+                    UnsupportedNow,
                 )
             self._ranks.redefine_projection(projection.number, self._projections.as_equations(projection))
             self._ranks.dismiss_copies()
