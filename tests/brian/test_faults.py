@@ -1,6 +1,6 @@
 """A script on three machines gets the bits of an undisturbed one, while they and the script are struck.
 
-The fault campaign runs without Brian, so this stands in for it. BRIAN_FAULT_SEEDS=5:9 tries other orders.
+The fault campaign has the longer scenario `brian`. BRIAN_FAULT_SEEDS=5:9 tries other orders.
 """
 
 import json

@@ -7,6 +7,8 @@ from pathlib import Path
 import brian2
 import pytest
 
+import ranvier as rv
+
 from .comparing import run_script
 from .processes import answer_of, launch, stores_in
 
@@ -73,6 +75,8 @@ if __name__ == "__main__":
         ("set_device('cpp_standalone')", "fork", ()),
         ("set_device('cpp_standalone')", "fork", ("--seed", "1")),
         ("seed(1)", "fork", ()),
+        ("set_device('cpp_standalone'); seed(1)", "spawn", ()),
+        ("", "forkserver", ("--seed", "1")),
     ],
 )
 def test_workers_without_a_seed_get_their_own_noise_and_stores(
@@ -119,6 +123,15 @@ def test_an_edited_script_is_refused_in_its_own_terms_and_can_overwrite(tmp_path
     assert "--overwrite" in errors
     assert "t_in_timesteps" not in errors
     assert answer_of(tmp_path, edited, *options, "--overwrite")[0] > first[0]
+
+
+def test_the_store_of_an_earlier_release_is_refused_as_such(tmp_path: Path) -> None:
+    model = rv.Model("brian2")
+    model.add_population("G", 5)
+    rv.run(model, tmp_path / "segment000", 1, threads=1, progress=False)
+    with pytest.raises(rv.DifferentRunError, match=r"an earlier release.*unharmed"):
+        run_script(f"{TRIAL}\ntrial()", out=tmp_path)
+    assert rv.open(tmp_path / "segment000").committed == 1
 
 
 def test_another_version_of_brian_is_refused_with_the_one_to_install() -> None:

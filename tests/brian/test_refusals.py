@@ -86,6 +86,8 @@ CONNECTED = "; S.connect()"
             "H.n = linked_var(M, 'count')",
             "reads a monitor",
         ),
+        ("H = NeuronGroup(1, 'dy/dt = -y/ms : 1'); H.y = 6e23", "y is above 1e\\+15.*larger unit"),
+        ("H = NeuronGroup(1, '', threshold='True', refractory=np.inf*ms)", "period is infinite"),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),
         ("set_device('ranvier', start_from='elsewhere')", "store and restore"),

@@ -72,7 +72,7 @@ def test_a_store_says_how_to_get_brians_times(first_ms: int, noise: str) -> None
     results = brian2.get_device().results
     origin_ms = float(results.model.name.split()[2])
     assert (results.spikes().times + origin_ms)[-len(times) :] == pytest.approx(times)
-    assert first_ms - origin_ms == pytest.approx(5.2 if first_ms == 23 or noise else 0.1, abs=0.11)
+    assert first_ms - origin_ms == pytest.approx(25.8 if noise else 5.2 if first_ms == 23 else 0.1, abs=0.11)
     assert len(results.samples("v_in_trace").values)
 
 
@@ -98,11 +98,12 @@ run(9*ms); run(9*ms)""")["M.t"]
         ("", "S.active = False"),
         ("", "G.active = S.active = False"),
         ("spare = [NeuronGroup(1, 'x : 1', name='a')]; spare[0].run_regularly('x += 1'); H = spare[0]", ""),
-        *(
-            pytest.param(
-                "", it, marks=pytest.mark.xfail(strict=True, reason="noise follows the engine's step")
-            )
-            for it in ("O = NetworkOperation(lambda: None, dt=3*ms)", "S.delay = 3*ms")
+        ("", "S.delay = 3*ms"),
+        ("", "del S"),
+        pytest.param(
+            "",
+            "O = NetworkOperation(lambda: None, dt=3*ms)",
+            marks=pytest.mark.xfail(strict=True, reason="noise follows the engine's step"),
         ),
     ],
 )

@@ -166,9 +166,10 @@ class NetworkRun:
             self._begin_segment()
         # Many operations only look at the time in most steps. Still, the engine has to keep near it.
         is_near = position.step // _MOST_STEPS_OWED == self._position.step // _MOST_STEPS_OWED
-        self._position, self._shown_step = position, position.step
-        if self._segment and self._state:
+        if self._state:
             self._state.expire()
+        self._position, self._shown_step = position, position.step
+        if self._segment:
             self._segment.go_to(position, is_lazy=bool(schedule.scripted) and is_near)
         if self._report and position.step < self._end and time.monotonic() > self._next_report:
             if self._state and not schedule.scripted:
@@ -227,6 +228,8 @@ class NetworkRun:
         """
         try:
             if self._segment and self._schedule.scripted and not self._segment.has_failed:
+                # Ctrl-C may have come before the segment heard of the position.
+                self._segment.go_to(self._position, is_lazy=True)
                 self._finish_segment()
             elif self._segment:
                 self._undo_segment()

@@ -12,6 +12,7 @@ from ranvier._tree import to_json
 from ranvier.brian2._workers import worker_id
 from ranvier.errors import DifferentRunError
 from ranvier.model import Model
+from ranvier.reading import Run
 
 
 class Stores:
@@ -78,8 +79,17 @@ class Stores:
 
     def refusal(self) -> DifferentRunError:
         """Return the error for a store with another run. The engine's would quote the translation."""
+        assert self._last
+        fix = (
+            "give another `out`, or retire it with overwrite=True in set_device or --overwrite in the command"
+        )
+        # Only earlier releases gave their models this name.
+        if Run(self._last).model.name == "brian2":
+            return DifferentRunError(
+                f"{self._last} was made by an earlier release of Ranvier, which translated scripts in "
+                f"another way. It is unharmed, and ranvier.open reads it. To compute it anew, {fix}"
+            )
         return DifferentRunError(
-            f"{self._last} holds a different run: the script, its values, its random numbers or the version "
-            "of Ranvier differ. To resume it, run the script that made it with the same seed. Otherwise give "
-            "another `out`, or retire it with overwrite=True in set_device or --overwrite on the command line"
+            f"{self._last} holds a different run: the script, its values or its random numbers differ. To "
+            f"resume it, run the script that made it with the same seed. Otherwise {fix}"
         )

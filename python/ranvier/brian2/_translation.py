@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
-from brian2 import BrianObject, CodeRunner, Group, SpatialNeuron, SpikeGeneratorGroup, get_device
+from brian2 import BrianObject, CodeRunner, Group, Quantity, SpatialNeuron, SpikeGeneratorGroup, get_device
 
 from ranvier.brian2._code import SOURCE, TARGET, TEMPLATES_OF_STEPS, group_at, whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
@@ -36,6 +36,9 @@ from ranvier.brian2._wiring import Wiring
 from ranvier.errors import ModelError
 from ranvier.model import Model
 
+# With noise, the room for spikes on their way is a multiple of so many steps, which is more than most delays.
+_ROOM_WITH_NOISE = 256
+
 
 def check_objects(objects: list[Any]) -> None:
     """Refuse the kinds of objects that Ranvier does not have, before Brian prepares their code."""
@@ -60,6 +63,9 @@ def check_objects(objects: list[Any]) -> None:
             raise refusal(it, f'its template "{it.template}" is unknown', "use run_regularly")
         if isinstance(it, Group) and it.clock.variables["t"].device is not get_device():
             raise refusal(it, "it was made on another device", "call set_device before any object is made")
+        if isinstance(period := vars(it).get("_refractory"), Quantity) and np.isinf(period):
+            problem = "its refractory period is infinite, which overflows Brian's count of steps"
+            raise refusal(it, problem, "give it one that is longer than the run, such as 1000*second")
         if str(vars(it).get("method_choice")).startswith("gsl"):
             raise refusal(
                 it, "the GSL's methods are not supported", 'use one with a fixed step, such as "rk4"'
@@ -177,14 +183,16 @@ class Translation:
     ) -> int | None:
         """Return that of the oldest spike for which there has to be room before the stretch, if any.
 
-        Noise follows the engine's step. So with noise there is room for any spike that could be on its way.
+        Noise follows the engine's step. So with noise the room is the same whichever spikes are on their way.
         """
         schedule, ages = self._schedule, [int(it[:, 0].max()) for it in repeated.values()]
         tasks = (it for it in schedule.tasks if it.kind is not Kind.SCRIPTED)
-        if not (ages or (begin > (0, 0) and any(it.codeobj.draws for it in tasks))):
+        draws = any(it.codeobj.draws for it in tasks)
+        if not (ages or (draws and begin > (0, 0))):
             return None
         wirings = ((it, wiring_of(it.synapses, schedule)) for it in schedule.pathways)
-        return max([1, *ages, *(own.longest_delay(it) for it, own in wirings if not own.is_empty)])
+        oldest = max([1, *ages, *(own.longest_delay(it) for it, own in wirings if not own.is_empty)])
+        return -(-oldest // _ROOM_WITH_NOISE) * _ROOM_WITH_NOISE if draws else oldest
 
     def _repeat_present_spikes(self, repeated: dict[str, Any], begin: Position) -> None:
         """Add the spikes that were fired last before the stretch, for a delivery or a monitor to come."""
