@@ -21,7 +21,17 @@ from ranvier.brian2 import NotSupportedError, RanvierDevice, _rules
 
 from .comparing import arrays_of
 
-MOST_STEPS, MOST_RUNS = 400, 2
+MOST_RUNS, FEWEST_STEPS = 2, 1000
+# A run may take so many calls of an object, which is a second or two with NumPy.
+MOST_CALLS = 40_000
+# In a longer run of these, Brian itself turns a change in the last bit into more than the tolerance.
+SENSITIVE = {"IF_curve_Hodgkin_Huxley", "example_5_astro_ring"}
+
+
+def steps_for(objects: list[Any]) -> int:
+    """Return how far a network is taken. NumPy updates some 2,000 neurons in the time of another call."""
+    updated = sum(len(it.group) for it in objects if getattr(it, "template", "") == "stateupdate")
+    return max(FEWEST_STEPS, MOST_CALLS // (len(objects) + updated // 2000))
 
 
 def main() -> None:
@@ -44,7 +54,8 @@ def main() -> None:
             self, network: Any, duration: Any, level: int = 0, namespace: Any = None, **options: Any
         ) -> None:
             namespace = get_local_namespace(level + 2) if namespace is None else namespace
-            duration = min(duration, MOST_STEPS * min(it.clock.dt for it in network.sorted_objects))
+            steps = FEWEST_STEPS if Path(script).stem in SENSITIVE else steps_for(network.sorted_objects)
+            duration = min(duration, steps * min(it.clock.dt for it in network.sorted_objects))
             objects, before = {it.name: it for it in network.sorted_objects}, brian2.np.random.get_state()
             run = super().network_run if name == "ranvier" else brian2.Network.run.original_function
             try:
