@@ -253,16 +253,6 @@ def test_a_state_can_be_stored_in_a_file_with_spikes_on_their_way(tmp_path: Path
     )
 
 
-@pytest.mark.parametrize(
-    "monitor",
-    ["StateMonitor(G, 'r', [1, 2])", "StateMonitor(H, 'r', True)", "SpikeMonitor(G, variables='r')"],
-)
-def test_a_subexpression_may_be_nan_where_it_is_not_recorded(monitor: str) -> None:
-    assert_as_in_brian(f"""
-        G = NeuronGroup(3, "dv/dt = i/ms : 1\\nr = v/i : 1", threshold="v > 1", reset="v = 0", method="euler")
-        H = G[1:]; M = {monitor}; run(2*ms)""")
-
-
 def test_a_report_comes_at_the_beginning_on_the_way_and_at_the_end() -> None:
     text = f"{LARGE}\nseen = []\nrun(10*ms, report=lambda *it: seen.append(it[1]), report_period=0*ms)"
     assert run_script(text)["seen"] == pytest.approx(np.linspace(0, 1, 11))

@@ -6,9 +6,12 @@ from typing import Any
 
 import numpy as np
 
+from ranvier.brian2._code import ALL
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._populations import Indices, Population
 from ranvier.brian2._schedule import Timeline
+from ranvier.brian2._tasks import Task
+from ranvier.brian2._wiring import Wiring, sender_of
 
 
 class Generator:
@@ -48,6 +51,20 @@ class Generator:
         own = np.append(self._ticks * self._period * size + self._neurons, np.iinfo(np.int64).max)
         by_key = np.argsort(own)
         return np.lexsort([by_key[np.searchsorted(own, steps * size + neurons, sorter=by_key)], steps])
+
+    def check_order_for(self, pathway: Task, wiring: Wiring) -> None:
+        """Refuse a pathway with which the last spike of a step wins, if the engine takes another one last."""
+        code, steps = pathway.codeobj, np.diff(self._ticks) == 0
+        is_set = any(
+            it.op == "=" and it.var in code.written and it.var not in code.read for it in code.statements
+        )
+        differs = any(code.indices[it] not in (pathway.end, ALL) for it in code.read)
+        is_unsorted = np.isin(self._ticks, self._ticks[1:][steps & (np.diff(self._neurons) < 0)])
+        if is_set and differs and is_unsorted.any():
+            is_involved = np.isin(wiring.neurons(sender_of(pathway)), self._neurons[is_unsorted])
+            if np.bincount(wiring.neurons(pathway.end)[is_involved], minlength=1).max() > 1:
+                problem = f"Brian takes the spikes of {self._group.name} within a step by their times"
+                raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
 
     def catch_up(self, taken: int) -> None:
         """Leave in the group what it would hold after so many steps of the engine."""

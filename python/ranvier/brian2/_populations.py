@@ -306,10 +306,8 @@ class Population:
             raise refusal(
                 self.group, problem, "give it a finite value, such as -1e4*second for a time long ago"
             )
-        if np.max(np.abs(values.astype(np.float64))) > _LARGEST_PARAMETER:
-            problem = (
-                f"{array.name} is above {_LARGEST_PARAMETER:g} in SI units, and a run cannot begin with that"
-            )
+        if unit_for(values) > 1:
+            problem = f"{array.name} is above 1e15 in SI units, and a run cannot begin with that"
             raise refusal(self.group, problem, "count it in a larger unit, as a plain number")
         return float(values[0]) if (values == values[0]).all() else values.astype(np.float64)
 

@@ -116,6 +116,9 @@ class Translation:
         self._add_synapses()
         for task in schedule.in_engines_order(*Kind):
             self._add_task(task)
+        for task, wiring in (it for it in self.pathways if it[0].kind is Kind.STATIC):
+            if generator := self._population(firing_group(task)).generator:
+                generator.check_order_for(task, wiring)
         self.synapse_recorders: list[SynapseRecorder] = []
         for task in self._synapse_monitors:
             # A model needs a population, even if nothing else is active.
