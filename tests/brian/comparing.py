@@ -49,7 +49,8 @@ def outcome_of(text: str, device: str = "ranvier", **options: Any) -> Values:
 def assert_same(ours: Values, brians: Values, *, is_exact: bool = False) -> None:
     """Times and indices have to be equal to the bit. So have other numbers if it `is_exact`."""
     assert ours.keys() == brians.keys()
-    for name, expected in brians.items():
+    # The objects whose names begin so have random numbers, and Brian draws others.
+    for name, expected in (it for it in brians.items() if not it[0].startswith("drawn_")):
         if (
             is_exact
             or expected.dtype.kind != "f"

@@ -48,25 +48,77 @@ class ExactScript(Writer):
         self.unit, scale = self.pick(*UNITS)
         self.size, self.pathways = self.pick(9, 30, 141, 150), list[str]()
         self.add(
+            "import gc, tempfile",
             f"Q = {self.pick(0.1, 0.1, 0.7, 1)}*{scale}*{self.unit}",
             "table = TimedArray(np.arange(20.0).reshape(5, 4)/10, dt=2*ms)",
         )
         self.neurons()
         for nth in range(self.pick(1, 2, 3)):
             self.connection(f"S{nth}")
-        self.add("G.v = np.random.randint(0, 8, len(G))*Q", "M = SpikeMonitor(G)")
+        self.add("G.v = np.random.randint(0, 8, len(G))*Q", "M = SpikeMonitor(G, name='M')")
+        if self.maybe(0.3):
+            when = self.pick("start", "before_synapses", "after_synapses", "end")
+            self.add(f"G.run_regularly('v -= Q; g += 7*Q', when={when!r}, name='G_drift')")
+        if self.maybe(0.4):
+            self.drawn()
+        self.add("net = Network(collect())")
+        self.runs(network=self.lines[2:])
+
+    def runs(self, network: list[str]) -> None:
+        """Run it, and do one thing that needs all of its state. `network` has the lines that make it."""
         switched = self.random.sample(self.pathways, min(len(self.pathways), self.pick(0, 1, 2)))
-        self.add(*(f"{it}.active = False" for it in switched if self.maybe(0.7)), "run(3*ms)")
+        self.add(*(f"{it}.active = False" for it in switched if self.maybe(0.7)), "net.run(3*ms)")
         for pathway in switched:
-            self.add(f"{pathway}.active = not {pathway}.active", f"run({self.pick(0.1, 0.3, 2)}*ms)")
-        self.add(self.pick("", "run(2*ms)"))
+            self.add(f"{pathway}.active = not {pathway}.active", f"net.run({self.pick(0.1, 0.3, 2)}*ms)")
+        endings = [
+            [],
+            ["net.run(2*ms)"],
+            [
+                "net.run(1*ms)",
+                "kept = getattr(S0, 'w', G.v); del S0, net; gc.collect(); seen.append(np.asarray(kept[:]))",
+            ],
+        ]
+        # A stored state does not say which pathways are active.
+        if not switched:
+            endings += [
+                [
+                    "file = tempfile.TemporaryDirectory(); net.store(filename=file.name + '/a')",
+                    "del net; start_scope()",
+                    *network,
+                    "net.restore(filename=file.name + '/a'); file.cleanup(); net.run(2*ms)",
+                ],
+                [
+                    "net.add(NetworkOperation(lambda: net.store(), dt=4*ms))",
+                    "net.run(2*ms); net.restore(); net.run(0.7*ms)",
+                ],
+            ] * 2
+        self.add(*self.pick(*endings))
+        if "drawn_pairs" in str(self):
+            self.add("seen.append(drawn_cells.sent[:].sum() == drawn_cells.got[:].sum() > 0)")
+
+    def drawn(self) -> None:
+        """Add random synapses and noise. Brian draws others, so only what holds for any draws is compared."""
+        equations = "dv/dt = (xi_e - xi_i/2)/sqrt(ms) : 1\nsent : 1\ngot : 1"
+        code = "release = int(rand() < 0.5); sent_pre += release; got_post += release"
+        self.add(
+            f"drawn_cells = NeuronGroup({self.size}, {equations!r}, threshold='v > 0', reset='v = -1', "
+            "method='euler', name='drawn_cells')",
+            f"drawn_pairs = Synapses(drawn_cells, drawn_cells, on_pre={code!r}, name='drawn_pairs')",
+            "drawn_pairs.connect(j='(i + 1) % N_post')",
+            "drawn_inputs = Synapses(P, drawn_cells, 'w : 1', on_pre='v += w/1e5', delay=ms, "
+            "name='drawn_inputs')",
+            "drawn_inputs.connect(i='k for k in sample(N_pre, p=0.95)')",
+            "drawn_inputs.w = np.repeat(np.arange(len(drawn_cells)), drawn_inputs.N_incoming_post)",
+            "seen.append(np.all(drawn_inputs.w[:] == drawn_inputs.j[:])); seed(2)",
+        )
 
     def neurons(self) -> None:
         equations = f"v : {self.unit}\ng : {self.unit}\ngain : 1 (constant)\ncount : integer"
         threshold = f"v {self.pick('>', '>=')} {self.pick(10, 10, 3)}*Q"
         every = f"(timestep(t, dt) + i // {self.pick(1, 10)}) % {self.pick(7, 19)} == 0"
+        reset = self.pick("v = 0*Q", "v -= 10*Q; count = (count*4099 + i) % 65521")
         self.add(
-            f"G = NeuronGroup({self.size}, {equations!r}, threshold={threshold!r}, reset='v = 0*Q', "
+            f"G = NeuronGroup({self.size}, {equations!r}, threshold={threshold!r}, reset={reset!r}, "
             f"refractory={self.pick('False', '0.5*ms')}, name='G')",
             "G.gain = '1 + i % 3'",
             f"P = NeuronGroup({self.size}, 'g : {self.unit}', threshold={every!r}, name='P')",

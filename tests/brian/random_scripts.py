@@ -19,6 +19,9 @@ STATIC = [
     ("", "half = v/2; v = half + 0.3*mV; count += 1"),
     ("w : volt", "g += w*drive(t)"),
     ("", "count_pre += 1; g_post += 0.1*mV*cos(t/ms)"),
+    ("", "g += 0.2*mV; u += 0.02; v += 0.01*mV"),
+    ("w : volt", "v += w*(2*mV - v)/mV"),
+    ("w : volt", "g += w*(1 + delay/ms); count -= is_odd_post"),
 ]
 TRACES = """w : volt
 da/dt = -a/(9*ms) : volt (event-driven)
@@ -32,6 +35,16 @@ PLASTIC = [
     (TRACES, "a = 0.05*mV; w += b", "old = a; a = b; b = old + 0.01*mV; w += a"),
     ("w : volt\ndx/dt = (1 - x)/(20*ms) : 1 (event-driven)", "sent = 0.4*x; x -= sent; g += 4*w*sent", None),
     ("w : volt\nlast : second", "g += w*(t - last)/(t - last + 2*ms); last = t", "last = t - ms"),
+    (TRACES + "\nroom = 1 - w/mV : 1", "g += w; a += 0.02*mV; w -= b*w/mV", "b += 0.03*mV; w += a*room"),
+    ("w : volt\nx : 1\nsent = w*x : volt", "x += 0.3*(1 - x); g += 2*sent", "x *= 0.5"),
+    (
+        "w : volt\nx : 1\nlast : second",
+        "x = 1 + (x - 1)*exp((last - t)/(9*ms)); g += w*x; x /= 2; last = t",
+        None,
+    ),
+    ("w : volt\nlast : second", "last = t; w *= 0.99; g += w", "w += 0.1*mV*exp((last - t)/(9*ms))"),
+    ("w : volt", "w += 0.01*mV*exp(20*(u_post - 1)); g += w", None),
+    ("w : volt", "w += 0.01*mV*field(t, j); g += w", None),
 ]
 CONNECTIONS = [
     "",
@@ -41,6 +54,7 @@ CONNECTIONS = [
     "'abs(i - j) < 2', n=2",
     "j='k for k in sample(N_post, size=2)'",
     "i='k for k in sample(N_pre, size=2)'",
+    "i='k for k in sample(N_pre, p=0.5)'",
     "j='i', skip_if_invalid=True",
     "i=[0, 1, 1, 1, 2], j=[2, 0, 0, 1, 2]",
 ]
@@ -162,6 +176,8 @@ class Script(Writer):
         if "w :" in model:
             self.add(f"{name}.w = " + self.pick("0.23*mV", "'0.31*mV'", "'0.1*mV*(1 + sin(i + 2.0*j))'"))
             self.synapses.append(name)
+        if "last :" in model:
+            self.add(f"{name}.last = {self.pick(0, -1, -10)}*second" * ("t - last" not in on_pre))
         if "lasting" in model:
             self.add(f"{name}.lasting = " + self.pick("7*ms", "'(5 + j)*ms'"))
 
@@ -189,6 +205,7 @@ class Script(Writer):
             f"{group}.u = 'u + 0.01*i'",
             "seen.append([len(M0.t), defaultclock.t/ms])",
             "t > 14*ms and stop()",
+            "isinstance(M0, StateMonitor) and M0.record_single_timestep()",
         ]
         slow_actions = [f"{group}.gain[2] += 0.1", f"{group}.pause *= 0.9"]
         for it in self.synapses:

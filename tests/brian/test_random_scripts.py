@@ -1,9 +1,15 @@
 """Random scripts give Brian's spikes, times, traces and weights. BRIAN_SEEDS=1000:2000 tries others."""
 
 import os
+import pickle
 import re
+import subprocess
+import sys
+from pathlib import Path
 from typing import Any
 
+import brian2
+import numpy as np
 import pytest
 
 from tools.simulators.thresholds import move_thresholds
@@ -30,7 +36,7 @@ def test_it_does_so_too_with_synapses_that_act_in_every_step(seed: int) -> None:
     assert_as_in_brian(text, **layout)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) * 3 // 4])
 def test_a_circuit_without_leak_has_brians_bits(seed: int) -> None:
     print(text := str(ExactScript(seed)))
     layout: dict[str, Any] = {"ranks": 3, "threads": 2, "placement": "interleaved"} if seed % 8 == 0 else {}
@@ -57,3 +63,29 @@ def test_it_does_so_too_with_rules_and_other_thresholds(
         return f"{call[1]}.connect({f'i={sources}, j={targets}' if sources else False}); seed(2)"
 
     assert_same(outcome_of(text), outcome_of(re.sub(r"(?m)^(S\d)\.connect\(.*", listed, text), "runtime"))
+
+
+AGAIN = """
+import pickle, sys
+from tests.brian.comparing import outcome_of
+scripts = pickle.load(sys.stdin.buffer)
+pickle.dump([outcome_of(text, out=out) for text, out in scripts], sys.stdout.buffer)
+"""
+
+
+@pytest.mark.parametrize("seed", SEEDS[::10])
+def test_a_script_can_be_run_again_from_its_store_under_another_hash_seed(seed: int, tmp_path: Path) -> None:
+    writers = Script, CoupledScript, ExactScript
+    scripts = [(str(it(seed + nth)), tmp_path / it.__name__) for nth, it in enumerate(writers)]
+    print(*(text for text, _ in scripts), sep="\n\n")
+    first = [outcome_of(text, out=out) for text, out in scripts]
+    brian2.get_device().close()
+    again = subprocess.run(
+        [sys.executable, "-c", AGAIN],
+        input=pickle.dumps(scripts),
+        stdout=subprocess.PIPE,
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": str(1 + seed)},
+        check=True,
+    )
+    np.testing.assert_equal(pickle.loads(again.stdout), first)

@@ -27,6 +27,7 @@ G = NeuronGroup(10, "v : 1\\ng : 1", threshold="v >= 1", reset="v = 0"); M = Spi
         "S = Synapses(P, G, 'w : 1\\nz : 1', on_pre='g += w*z; z *= 2'); S.connect(); "
         "S.w, S.z = 'i', '1e30*j'",
         "S = Synapses(P, G, 'w : boolean', on_pre='g -= w'); S.connect(); S.w = 'i > j'",
+        "G.run_regularly('g -= 7.3', when='resets'); S = Synapses(P, G, on_pre='g += 7.1'); S.connect()",
         "G.g = 'i*1e30'; T = TimedArray([1e40, 1], ms); G.run_regularly('g += T(t)')",
         "O = NetworkOperation(lambda: setattr(G, 'g', 'g*1e5 + i'), dt=ms); G.run_regularly('g += 1')",
         "G.g = 1; G.run_regularly('g /= 2; v += 0.1*int(g > 0)')",
@@ -35,7 +36,8 @@ G = NeuronGroup(10, "v : 1\\ng : 1", threshold="v >= 1", reset="v = 0"); M = Spi
     ids=[
         *("ten spikes of 0.1", "a weight at the threshold", "ten that learn", "weights far apart"),
         *("several synapses between two neurons", "a weight that explodes", "huge variables of synapses"),
-        *("a boolean", "huge variables", "set by an operation", "a decay", "a decay in synapses"),
+        *("a boolean", "a later subtraction", "huge variables"),
+        *("set by an operation", "a decay", "a decay in synapses"),
     ],
 )
 def test_a_script_has_brians_bits(lines: str) -> None:

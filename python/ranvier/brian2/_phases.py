@@ -10,6 +10,7 @@ All spikes are fired in one phase, and delivered in the next. So the tasks that 
 
 from __future__ import annotations
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Iterator
 from enum import Enum, IntEnum, auto
@@ -104,6 +105,18 @@ def assign_phases(tasks: list[Task], written: set[Any], prompt: set[str], *, del
         delivers_first: Whether Brian delivers before the thresholds, and so the spikes of its last step.
     """
     accesses = {it: list(_accesses(it, written, prompt)) for it in tasks}
+    # Each addition rounds, so additions too keep their order, unless the engine cannot give them that.
+    strict = {
+        task: [it._replace(use=_Use.WRITE) if it.use is _Use.ADD else it for it in own]
+        for task, own in accesses.items()
+    }
+    with contextlib.suppress(OrderError):
+        return _assign(strict, written, delivers_first=delivers_first)
+    return _assign(accesses, written, delivers_first=delivers_first)
+
+
+def _assign(accesses: dict[Task, list[_Access]], written: set[Any], *, delivers_first: bool) -> Phases:
+    tasks = list(accesses)
 
     def fire_later_by(steps: int) -> tuple[list[_Bound], list[_Bound]]:
         for task in (it for it in tasks if it.kind is Kind.FIRING):
