@@ -18,10 +18,15 @@ def allocated_mib(lab: Lab, model: Tree, *options: object, duration_ms: float) -
     """Run the model, and return the most that any one process has had allocated at once."""
     launch = lab.words(model, *options, "--json", duration_ms=duration_ms)
     summary = json.loads(output(*with_library(COUNTER.read_text()), RANVIER, *launch))
-    mib = max(int.from_bytes(it.read_bytes(), sys.byteorder) for it in Path().glob("allocated-*")) / 2**20
+    mib = max(peaks_mib())
     print(f"{mib:.1f} MiB were allocated, and {summary['peak_rss_mib']:.1f} resident, with {options}")
     assert summary["peak_rss_mib"] < mib + MOST_OVERHEAD_MIB
     return mib
+
+
+def peaks_mib() -> list[float]:
+    """Return the most that each process of that run has had allocated."""
+    return [int.from_bytes(it.read_bytes(), sys.byteorder) / 2**20 for it in Path().glob("allocated-*")]
 
 
 def resident_mib(pid: int) -> float:

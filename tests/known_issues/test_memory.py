@@ -5,8 +5,8 @@ import numpy as np
 from .expecting import fails_with, require
 from .lab import RANVIER, Lab, execute
 from .long_list import LONG_LIST, peak_and_plan
-from .models import Tree, cells, fast, firing, network, stdp
-from .peaks import allocated_mib
+from .models import Tree, cells, fast, firing, learning, network, stdp
+from .peaks import allocated_mib, peaks_mib
 
 
 @fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
@@ -63,3 +63,37 @@ def test_a_network_that_fires_faster_than_estimated_stays_within_the_plan(lab: L
     planned_mib = lab.plan(model, "--duration=150", "--window=50", "--threads=1")["memory_per_rank_mib"]
     taken_mib = allocated_mib(lab, model, "--window=50", duration_ms=150)
     require(taken_mib <= 1.2 * planned_mib + 5, f"its rank took {taken_mib} MiB of {planned_mib}")
+
+
+@fails_with("count", 4000, control=4)
+def test_thousands_of_populations_stay_within_the_memory(lab: Lab, count: int) -> None:
+    populations = [firing(f"P{nth}", 40_000 // count) for nth in range(count)]
+    ring = [fast(f"P{nth}", f"P{(nth + 1) % count}", 10) for nth in range(count)]
+    taken_mib = allocated_mib(lab, network(populations, ring), "--memory=90MiB", duration_ms=2)
+    require(taken_mib < 90, f"a process took {taken_mib} MiB")
+
+
+@fails_with("samples", 1_000_000, control=10_000)
+def test_a_long_sampled_stimulus_stays_within_the_memory(lab: Lab, samples: int) -> None:
+    current = {"amplitude": {"interval": 0.1, "values": [nth % 97 for nth in range(samples)]}}
+    model = network([cells("E", 2000, currents=[current])], [])
+    allocated_mib(lab, model, "--memory=700MiB", "--ranks=4", "--placement=interleaved", duration_ms=2)
+    require(sum(peaks_mib()) < 700, f"its processes took {peaks_mib()} MiB")
+
+
+@fails_with("machines", 3, control=1)
+def test_a_model_that_is_too_large_for_all_machines_is_refused(lab: Lab, machines: int) -> None:
+    options = "--memory=100MiB", f"--machines={machines}", "--timeout=60"
+    launched = [lab.launch(learning(10_000, 100_000), *options, duration_ms=10) for _ in range(machines)]
+    lab.wait_for(lambda: any(it.says("more memory") or not it.is_alive() for it in launched))
+    require(not lab.store.exists(), "the machines wait for good")
+    assert launched[0].wait() == 1
+
+
+@fails_with("last", 1_000_000, control=2)
+def test_a_sweep_of_too_many_runs_is_refused(lab: Lab, last: int) -> None:
+    sweep = ["sweep", lab.file_of(network([cells("E", 1)], [])), "--out=sweep", "--duration=1"]
+    limits = "prlimit", f"--data={1 << 30}", "--core=0"
+    done = execute(*limits, RANVIER, *sweep, f"--seeds=1-{last}", f"--trials=1-{last}", "--threads=1")
+    require("memory allocation" not in done.stderr, done.stderr)
+    assert done.returncode in (0, 1, 2), done.stderr

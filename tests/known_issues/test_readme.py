@@ -44,6 +44,16 @@ def expected_in_python() -> list[tuple[Path, str]]:
     ]
 
 
+def expected_with_brian() -> list[tuple[Path, str]]:
+    """These need Brian's environment, so they lie beside its other tests, and cannot be imported here."""
+    return [
+        (file, re.findall(r"def (test_\w+)", function)[0])
+        for file in ROOT.glob("tests/brian/test_*.py")
+        for function in file.read_text().split("\n\n\n")
+        if "xfail" in function
+    ]
+
+
 def expected_in_rust() -> list[tuple[Path, str]]:
     return [
         (file, name)
@@ -64,11 +74,12 @@ def test_each_expected_failure_has_one_entry_and_each_link_an_expected_failure()
         for folder, entry in entries()
         for file, name in re.findall(LINK, entry)
     ]
-    assert set(linked) == {*expected_in_python(), *expected_in_rust()}
+    assert set(linked) == {*expected_in_python(), *expected_with_brian(), *expected_in_rust()}
     assert len(set(linked)) == len(linked)
 
 
 def test_no_other_suite_expects_a_failure() -> None:
     """PyNN's scenarios are its own, and two need features that Ranvier does not have."""
-    others = (file for file in ROOT.glob("tests/**/*.py") if file.parent != Path(__file__).parent)
+    listed = {file for file, _ in expected_with_brian()}
+    others = {file for file in ROOT.glob("tests/**/*.py") if file.parent != Path(__file__).parent} - listed
     assert [file for file in others if "xfail" in file.read_text()] == [ROOT / "tests/pynn/scenarios.py"]
