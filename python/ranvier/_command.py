@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from ranvier import _text
+from ranvier._arguments import expect
 from ranvier._units import plain
 from ranvier.errors import RanvierError, UsageError
 
@@ -25,12 +26,16 @@ INTERRUPTED = 130
 # How a command ends after a signal. One that has yet to install its handlers dies of it.
 STOPPED = UNFINISHED, INTERRUPTED, -signal.SIGTERM, -signal.SIGUSR1, -signal.SIGINT
 _IN_MS = ("duration", "window", "keep_state_every", "keep_state_at", "from", "to", "statistics_from")
+OF_A_LAUNCH = {"overwrite": "overwrite=True", "from": "start_from"}
+"""What a script writes for those options of a launch that it does not spell alike."""
+
 _WARNING = re.compile(r"^warning: .*\n", re.MULTILINE)
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")
 
 
 def location(place: str | os.PathLike[str]) -> str:
     """Spell a URL or a path so that it means the same in any working directory."""
+    expect("a file or a store", place, str | os.PathLike, "its path or its URL")
     text = os.fspath(place)
     if text.startswith("s3:/") and not text.startswith("s3://"):
         raise UsageError(
@@ -68,12 +73,17 @@ def tethered(command: list[str]) -> list[str]:
 
 
 def call(
-    arguments: list[str], failure: type[RanvierError], *, warn: bool = False, about: str | None = None
+    arguments: list[str],
+    failure: type[RanvierError],
+    *,
+    warn: bool = False,
+    about: str | None = None,
+    keywords: Mapping[str, str] | None = None,
 ) -> str:
     """Return what a short command prints.
 
     With `warn`, its warnings become those of our caller's caller. With the identity of the run that it is
-    `about`, they go to stderr, once for that run.
+    `about`, they go to stderr, once for that run. `keywords` are as for `complaint`.
     """
     with subprocess.Popen(
         [*COMMAND, *arguments], stdin=DEVNULL, stdout=PIPE, stderr=PIPE, text=True
@@ -88,7 +98,7 @@ def call(
             _text.say_once(line.rstrip(), about)
         said = _WARNING.sub("", said)
     if process.returncode != 0:
-        raise complaint(process.returncode, said, failure)
+        raise complaint(process.returncode, said, failure, keywords)
     for line in said.splitlines() if warn else ():
         _text.warn(line.removeprefix("warning: "), stacklevel=3)
     return printed
@@ -103,20 +113,34 @@ def _interrupt(process: subprocess.Popen[str]) -> None:
         process.kill()
 
 
-def complaint(code: int, output: str, failure: type[RanvierError]) -> RanvierError:
-    """Return the error for a command that failed, given what it wrote."""
-    output = output.strip().removeprefix("error: ")
+def complaint(
+    code: int, output: str, failure: type[RanvierError], keywords: Mapping[str, str] | None = None
+) -> RanvierError:
+    """Return the error for a command that failed, given what it wrote and our `keywords` for its options."""
+    output = with_keywords(output.strip().removeprefix("error: "), keywords or {})
     if code == BAD_USAGE and "--help" in output:
         return UsageError(as_keywords(output.partition("\n\n")[0]))
-    output = re.sub(r"give --from ([\d.]+) or --to ([\d.]+)", r"give start=\1 or stop=\2", output)
     return failure(output or f"the command ended with code {code}")
+
+
+def with_keywords(message: str, keywords: Mapping[str, str]) -> str:
+    """Spell these options as a script does, and leave all others, which may be another program's."""
+
+    def keyword(found: re.Match[str]) -> str:
+        if found[1] not in keywords:
+            return found[0]
+        return keywords[found[1]] + (f"={found[2]}" if found[2] else "")
+
+    return re.sub(
+        r"`[^`\s]+ [^`]*`|(?<![\w/-])--([a-z-]++)(?: <[^>]*>| (\d+(?:\.\d+)?)\b)?", keyword, message
+    )
 
 
 def as_keywords(message: str) -> str:
     """Name options as a script does: `min_machines` for `--min-machines <N>`."""
 
     def keyword(found: re.Match[str]) -> str:
-        return "overwrite=True" if found[1] == "overwrite" else (found[1] or "").replace("-", "_") or found[0]
+        return OF_A_LAUNCH.get(found[1]) or (found[1] or "").replace("-", "_") or found[0]
 
     # A quoted command stays as it is, so that it can be given.
     return re.sub(r"`[^`\s]+ [^`]*`|(?<![\w/-])--(overwrite|[a-z-]++(?!`))( <[^>]*>)?", keyword, message)

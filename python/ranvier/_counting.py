@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._arguments import expect_name, number
 from ranvier._opened import OpenedRun
 from ranvier._table import Table
 from ranvier._text import warn
@@ -28,10 +29,11 @@ def rates_of(
     by: str,
 ) -> Rates:
     """Return what `Run.rates` does."""
+    expect_name("by", by)
     if by not in ("population", "area"):
         raise UsageError(_native.suggest("grouping", by, ["population", "area"]))
     meant = counted = select(run.populations, populations)
-    if bin is None:
+    if bin is None or (populations is not None and _are_windows(run, counted, *run._span(start, stop), bin)):
         edges, counts = count_windows(run, counted, *run._span(start, stop))
     else:
         after, through = run._span(start, stop)
@@ -47,7 +49,7 @@ def rates_of(
                     stacklevel=2,
                 )
         counted = run._with_all_spikes(meant, after, through)
-        edges, counts = _count_spikes(run, counted, after, through, plain(bin, "ms"))
+        edges, counts = _count_spikes(run, counted, after, through, number("bin", plain(bin, "ms")))
     labels = [it.area if by == "area" else it.name for it in meant]
     names = list(dict.fromkeys(labels))
     members = np.equal.outer(names, labels).astype(np.float64)
@@ -74,11 +76,11 @@ def statistics_of(
     chosen = run._with_all_spikes(populations, after, through)
     if after == through:
         raise UsageError(f"nothing is committed in that span; the run has come to {run._end_time():g} ms")
-    lengths = {name: plain(length, "ms") for name, length in lengths.items()}
+    lengths = {name: number(name, plain(length, "ms")) for name, length in lengths.items()}
     for name, length in lengths.items():
         if not length > 0:
             raise UsageError(f"{name}={length} holds no time; give a length in ms above 0")
-    if not 0 <= correlation_sample <= MOST_CORRELATED:
+    if not 0 <= number("correlation_sample", correlation_sample) <= MOST_CORRELATED:
         raise UsageError(f"correlation_sample={correlation_sample}; give from 0 to {MOST_CORRELATED:,}")
     binning = {f"{name}_ms": float(length) for name, length in lengths.items()}
     binning["correlation_sample"] = int(correlation_sample)
@@ -114,6 +116,18 @@ def count_windows(
         _, neurons = run._log.spikes(cut_edges[cut], cut_edges[cut + 1], bounds(chosen))
         counts[:, cut] = np.bincount(locate(chosen, neurons), minlength=len(chosen))
     return cut_edges, counts
+
+
+def _are_windows(run: OpenedRun, chosen: list[Population], after: int, through: int, bin: float) -> bool:
+    """Tell whether these bins can only be had from the log's counts, and are just the windows of those."""
+    recorded = run._recording.spikes_in(after, through).names
+    if run._has_slice(chosen) or all(it.name in recorded for it in chosen) or after == through:
+        return False
+    width = max(run._clock.nearest_steps(number("bin", plain(bin, "ms"))), 1)
+    windows = [(it["start"], it["end"]) for it in run._log.windows(after, through)]
+    return all(
+        it == (after + nth * width, min(after + (nth + 1) * width, through)) for nth, it in enumerate(windows)
+    )
 
 
 def _count_spikes(

@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._arguments import expect_name, refuse
 from ranvier._clock import Clock
 from ranvier._contents import Contents
 from ranvier._indices import as_array, taken
@@ -30,7 +31,9 @@ def spikes_to_fire(
 
     def in_ms(value: Any) -> NDArray[np.float64]:
         check_unmasked(value)
-        return np.asarray(plain(on_grid(value, model.dt), "ms"), np.float64)
+        if (ms := np.asarray(plain(on_grid(value, model.dt), "ms"))).dtype.kind not in "biuf":
+            refuse("times", value, "one time in ms for all, one for each, or a list for each")
+        return ms.astype(np.float64)
 
     if isinstance(times, list | tuple) and any(
         isinstance(it, Iterable) and not isinstance(it, str) for it in times
@@ -65,6 +68,7 @@ def chosen_synapses(
 ) -> tuple[list[int] | None, _Ranges, _Ranges, str]:
     """Return the numbers of the projections, the sources, the targets and the variable. `None` is all."""
     check_projection(projection)
+    expect_name("variable", variable)
     sources, targets = (
         None if it is None else bounds(select(model._populations, it)) for it in (source, target)
     )

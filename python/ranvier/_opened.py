@@ -6,6 +6,7 @@ import os
 from typing import Any, Self
 
 from ranvier import _command, _native
+from ranvier._arguments import expect, expect_name
 from ranvier._clock import Clock
 from ranvier._inputs import check_projection
 from ranvier._recorded import Recording
@@ -15,11 +16,16 @@ from ranvier.activity import Spikes
 from ranvier.errors import StoreError, UsageError
 from ranvier.population import Population, Selection, bounds, select
 
+# What the methods of a `Run` call the options of the commands behind them.
+_KEYWORDS = {"from": "start", "to": "stop", "population": "populations", "out": "path"}
+_KEYWORDS |= {it: it for it in ("variable", "signal", "projection", "sample")}
+
 
 class OpenedRun:
     """One run of a store, as far as a given time or else as far as it has come."""
 
     def __init__(self, store: str | os.PathLike[str], run: str | None = None) -> None:
+        expect("run", run, str | None, "the name of a retired run")
         self.store = _command.location(store)
         self._log = _native.Log(self.store, run)
         origin = self._log.origin()
@@ -68,7 +74,7 @@ class OpenedRun:
         """Have the command work on this run, and on no other that may be in its store by then."""
         try:
             words = [verb, f"--run-id={self._identity()}", *arguments]
-            _command.call(words, failure, about=self._log.identity)
+            _command.call(words, failure, about=self._log.identity, keywords=_KEYWORDS)
         except failure:
             # This raises the error of a run that is gone.
             self._log.refresh()
@@ -116,6 +122,7 @@ class OpenedRun:
         self, source: Selection, target: Selection, projection: int | None, variable: str
     ) -> _native.ChosenWeights:
         check_projection(projection)
+        expect_name("variable", variable)
         self._log.refresh()
         sources, targets = (bounds(select(self.populations, it)) for it in (source, target))
         return self._log.weights(sources, targets, projection, variable)

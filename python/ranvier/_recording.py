@@ -46,7 +46,8 @@ class Recordable:
         """Record a [signal](signals.md) of these neurons, as in `E.record_signal("rate", mean="spikes")`.
 
         Args:
-            name: By which `Run.signal` reads it.
+            name: By which `Run.signal` reads it. It replaces a signal of that name in the same population, so
+                give each part a name of its own.
             mean: `"spikes"`, for a rate in Hz, or an expression in variables and parameters.
             sum: The same, but not divided by the number of neurons. Spikes are then counted.
             bin: In ms. The default is 1.

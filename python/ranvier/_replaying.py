@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from ranvier import _native
+from ranvier._arguments import expect_name
 from ranvier._inputs import check_projection
 from ranvier._opened import OpenedRun
 from ranvier.activity import Samples
@@ -35,6 +36,7 @@ class ReplayableRun(OpenedRun):
             stop: Only those no later than this.
             interval: The time between two samples. The default is one step.
         """
+        expect_name("variable", variable)
         replay, span = self._replay(neurons, start, stop, interval)
         steps, ids, values, unit = replay.samples(variable)
         self._warn_of_states(are_stored=False)
@@ -56,6 +58,7 @@ class ReplayableRun(OpenedRun):
         Without an `interval`, there is one sample, at `stop`.
         """
         check_projection(projection)
+        expect_name("variable", variable)
         replay, _ = self._replay(target, start, stop, interval)
         steps, sources, targets, weights = replay.weights(
             bounds(select(self.populations, source)), projection, variable
@@ -68,7 +71,7 @@ class ReplayableRun(OpenedRun):
         self, neurons: Selection, start: float | None, stop: float | None, interval: float | None
     ) -> tuple[_native.Replay, tuple[float, float]]:
         after, through = self._span(start, stop)
-        interval = None if interval is None else self._clock.time(interval)
+        interval = None if interval is None else self._clock.time(interval, "interval")
         replay = _native.Replay(
             self._log, bounds(select(self.populations, neurons)), after, through, interval
         )

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._arguments import expect_name
 from ranvier._opened import OpenedRun
 from ranvier._recorded import Trace
 from ranvier.activity import Samples
@@ -52,6 +53,7 @@ def signal_of(
     proxy: tuple[float, float] | None = None,
 ) -> BinnedSignal:
     """Read a signal. An area or a pattern stands for those of its populations that have it."""
+    expect_name("name", name)
     wanted = None if selection is None else terms(selection)
     names, chosen = list(run.populations), select(run.populations, wanted)
     if not chosen or any(len(it) < len(run.populations[it.name]) for it in chosen):

@@ -21,7 +21,7 @@ from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, as_tree, checked, given, to_json
 from ranvier._values import by_neuron, held_numbers, is_left_to_the_run, names_of
 from ranvier._worked_out import forget, note_joined, note_limits, note_values
-from ranvier.errors import ModelError
+from ranvier.errors import ModelError, UnknownNameError
 from ranvier.population import Neurons, Population, select
 from ranvier.stimulus import as_signal, share_of
 from ranvier.values import reusable
@@ -133,6 +133,14 @@ def draw_anew(value: object, draw: int) -> int:
     return draw + bool(tables)
 
 
+def _suggest_variable(part: Population, name: str, variables: frozenset[str]) -> None:
+    """Refuse a misspelt variable. The check of the model would take it for a parameter."""
+    for meant in (
+        it for it in sorted(variables) if it.replace("_", "").lower() == name.replace("_", "").lower()
+    ):
+        raise UnknownNameError(f'{part.name}: unknown variable "{name}"; did you mean "{meant}"?')
+
+
 class _Change:
     """New values for neurons of one population."""
 
@@ -154,6 +162,8 @@ class _Change:
                 if part.size:
                     (self.variables if is_for_run else self.assignments).append(self._assignment(name, value))
                 continue
+            if name not in self.names.params | self.names.initial:
+                _suggest_variable(part, name, self.names.variables)
             self.given[name] = value
             if part.size:
                 following = draw_anew(value, next_draw(model, part.name, name))

@@ -323,7 +323,11 @@ def plan(
         flags += _command.flags({"keep_state_every": keep_state_every, "keep_state_at": keep_state_at})
         flags += _command.flags({"out": out, "store_rate": store_rate, "delays_from": delays_from})
         flags += _command.flags({"sets_weights": sets_weights})
-        return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
+        names = *Layout.__annotations__, "duration", "window", "round_trip", "delays_from", "store_rate"
+        keywords = {it.replace("_", "-"): it for it in (*names, "keep_state_every", "keep_state_at", "out")}
+        return parse(
+            _command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError, keywords=keywords)
+        )
 
 
 def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> None:

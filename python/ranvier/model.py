@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _connecting, _native, _overrides
+from ranvier._arguments import expect, expect_count, expect_name, number
 from ranvier._assignments import Point, acting_at, joined, left_at, with_assignments
 from ranvier._command import location
 from ranvier._contents import Contents
@@ -159,6 +160,7 @@ class Model(Contents):
                 `{"g_ex": 5, "w": [0, 17]}`.
             record_interval: The time between samples, in ms. The default is `dt`.
         """
+        expect("initial", initial, Mapping | None, 'a value for each name, as in {"V_m": -65}')
         traced = {**given(V_m=record_V_m), **by_variable(record)}
         if "spikes" in traced:
             if record_spikes is not True:
@@ -342,14 +344,14 @@ class Model(Contents):
                 Or a dictionary of paths and values, which are checked together.
             value: The new value. `None` removes the key.
         """
-        if isinstance(path, str) == (value is ...):
+        if not isinstance(path, Mapping if value is ... else str):
             raise ModelError("give a path and a value, or one dictionary of paths and values")
         _overrides.override(self, {path: value} if isinstance(path, str) else path)
         return self
 
     def scaled(self, factor: float) -> Self:
         """Return a model with `factor` times the neurons, each with as many inputs as before."""
-        _overrides.scale(other := self.copy(), factor)
+        _overrides.scale(other := self.copy(), number("factor", factor))
         return other
 
     def copy(self) -> Self:
@@ -375,6 +377,8 @@ class Model(Contents):
         if self._other_wiring:
             fix = "use the release that made it, or Model.from_dict(model.to_dict()) for the new network"
             raise ValueError(f"{self._other_wiring}; {fix}")
+        expect_count("source", 0 if source is None else source, "the model-wide number of one neuron")
+        expect_count("seed", 0 if seed is None else seed)
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
             text = self._to_json(Path(folder))
@@ -420,6 +424,7 @@ class Model(Contents):
         return self._add_entry(entry)
 
     def _get(self, part: Population, name: str) -> NDArray[np.float64]:
+        expect_name("name", name)
         if simulation := self._simulation and self._simulation():
             return simulation._get(part, name)
         if self._simulation and self._is_under_way and name in names_of(self, part.name).variables:

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._arguments import expect, refuse
 from ranvier._indices import Indices, Places, as_array, as_index, ascends, chosen, follows_size, taken
 from ranvier._recording import Recordable, Recording, SignalTerms
 from ranvier._tree import Tree, to_json
@@ -169,7 +170,7 @@ class Population(Recordable):
         Each is a number, an array with one for each neuron, or a distribution, which each call draws anew.
         Once a `Simulation` is under way, a variable such as `V_m` is set at the time that it has reached.
         """
-        self._own_model()._set(self, {**(values or {}), **named})
+        self._own_model()._set(self, by_name(values, named))
         return self
 
     def get(self, name: str) -> NDArray[np.float64]:
@@ -310,7 +311,7 @@ class Assembly(Recordable):
 
     def set(self, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue) -> Self:
         """Change all members as `Population.set` changes one. An array runs through them in their order."""
-        self._own_model()._set(self, {**(values or {}), **named})
+        self._own_model()._set(self, by_name(values, named))
         return self
 
     def get(self, name: str) -> NDArray[np.float64]:
@@ -360,12 +361,27 @@ def same_part(population: Population, wanted: str | Population) -> Population:
 
 def terms(selection: Neurons) -> list[str | Population]:
     """Return the populations, names and patterns that a selection consists of."""
-    return [selection] if isinstance(selection, str | Population) else list(selection)
+    if isinstance(selection, str | Population):
+        return [selection]
+    found = list(selection) if np.iterable(selection) else [selection]
+    for wrong in (it for it in found if not isinstance(it, str | Population)):
+        refuse(
+            "a population", wrong, "a population or its name, or a part by its indices, as in E[[0, 1, 2]]"
+        )
+    return found
 
 
 def hold_any(populations: Iterable[Population], neurons: Sequence[int]) -> bool:
     """Return whether any of the neurons, which are in ascending order, is in one of the populations."""
     return any(bisect_left(neurons, first) < bisect_left(neurons, end) for first, end in bounds(populations))
+
+
+def by_name(
+    values: Mapping[str, NeuronValue] | None, named: Mapping[str, NeuronValue]
+) -> dict[str, NeuronValue]:
+    """Join the dictionary and the keywords of a `set`."""
+    expect("the values", values, Mapping | None, "them by their names, as in set(I_e=100)")
+    return {**(values or {}), **named}
 
 
 def name_of(population: str | Population) -> str:

@@ -14,6 +14,7 @@ from typing import Any, Literal
 import numpy as np
 
 from ranvier import _command, _holders
+from ranvier._arguments import expect_count, expect_name, number
 from ranvier._counting import rates_of, statistics_of
 from ranvier._following import Follower
 from ranvier._learning import LearningRun
@@ -189,6 +190,7 @@ class Run(LearningRun, ReplayableRun):
         stop: float | None = None,
     ) -> Samples:
         """Read a variable that the model asked for with `record`, as `voltages` reads `V_m`."""
+        expect_name("variable", variable)
         return samples_of(self, variable, populations, start, stop)
 
     def signal(
@@ -207,7 +209,8 @@ class Run(LearningRun, ReplayableRun):
         weight: float = 1.65,
     ) -> BinnedSignal:
         """Return the [LFP proxy](signals.md#lfp) of Mazzoni et al. (2015), from what `record_lfp` kept."""
-        return signal_of(self, "LFP", populations, self._span(start, stop), (plain(delay, "ms"), weight))
+        proxy = number("delay", plain(delay, "ms")), number("weight", weight)
+        return signal_of(self, "LFP", populations, self._span(start, stop), proxy)
 
     def rates(
         self,
@@ -313,6 +316,7 @@ class Run(LearningRun, ReplayableRun):
 
     def timing(self, epoch: int | None = None) -> Timing:
         """Return where each rank's time went in this epoch, or in the one that came farthest."""
+        expect_count("epoch", 0 if epoch is None else epoch)
         fruitful = {it.number: it for it in self.epochs() if it.stop > it.start}
         if epoch is None and fruitful:
             epoch = max(reversed(fruitful.values()), key=lambda it: it.stop - it.start).number

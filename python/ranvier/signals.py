@@ -9,11 +9,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._arguments import expect, number
 from ranvier._units import plain
 from ranvier.activity import Rates
+from ranvier.errors import UnknownNameError, UsageError
+from ranvier.population import Population, name_of
 
 if TYPE_CHECKING:
     import pandas
+
+
+class _NoRowError(UnknownNameError, KeyError):
+    """A signal lacks a population, as a dictionary may lack a key."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -34,10 +41,15 @@ class BinnedSignal:
     values: NDArray[np.float64]
     unit: str
 
-    def __getitem__(self, population: str) -> NDArray[np.float64]:
-        if population not in self.populations:
-            raise KeyError(f"{population!r} is none of {self.populations}")
-        row: NDArray[np.float64] = self.values[self.populations.index(population)]
+    def __getitem__(self, population: str | Population) -> NDArray[np.float64]:
+        expect("the population", population, str | Population, "one or its name, or index `values`")
+        if isinstance(population, Population) and population._is_part:
+            raise UsageError("a signal is read of whole populations; a part is chosen when it is recorded")
+        if (name := name_of(population)) not in self.populations:
+            raise _NoRowError(
+                f'"{name}" has no row in this signal; choose from {", ".join(self.populations)}'
+            )
+        row: NDArray[np.float64] = self.values[self.populations.index(name)]
         return row
 
     @property
@@ -59,7 +71,8 @@ class BinnedSignal:
             baseline: The value at rest. The default is each population's mean.
             gain: With the default, twice the baseline raises the blood flow by about a half.
         """
-        rest = None if baseline is None else plain(baseline, self.unit or "1")
+        rest = None if baseline is None else number("baseline", plain(baseline, self.unit or "1"))
+        gain = number("gain", gain)
         rows = zip(self.populations, np.asarray(self.values, float), strict=True)
         percent, joined = zip(*(_native.bold(*row, self._bin_ms, rest, gain) for row in rows), strict=True)
         return replace(self, name="BOLD", edges=self.edges[:: joined[0]], values=np.stack(percent), unit="%")

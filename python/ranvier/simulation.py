@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _holders, _native
+from ranvier._arguments import expect_name
 from ranvier._assignments import Assignment, acting_at, joined, left_at, left_behind
 from ranvier._feed import complete
 from ranvier._initial import initial_values_of_run, make_initial
@@ -23,7 +24,7 @@ from ranvier.activity import Spikes
 from ranvier.errors import ModelError, NoRunError, UsageError
 from ranvier.launch import Options, Place
 from ranvier.model import Model, Synapses, Unsaved
-from ranvier.population import Neurons, Population, Selection
+from ranvier.population import Neurons, Population, Selection, by_name
 from ranvier.reading import Run
 from ranvier.values import NeuronValue
 
@@ -107,7 +108,8 @@ class Simulation:
     def run_until(self, time: float) -> Run:
         """The same up to this time, which is rounded up to the grid, as a `duration` is."""
         clock = self._current().clock
-        return self._run_to(self._later(clock.step_until(clock.time(time))))
+        clock.check_is_reachable(end := clock.time(time))
+        return self._run_to(self._later(clock.step_until(end)))
 
     def advance(self, duration: float) -> Spikes:
         """Simulate so many more ms without waiting for a commit, and return their recorded spikes."""
@@ -117,6 +119,7 @@ class Simulation:
 
     def get(self, neurons: Neurons, name: str) -> NDArray[np.float64]:
         """Return the present value of a variable or a parameter for each of these neurons, in their order."""
+        expect_name("name", name)
         values = [self._get(it, name) for it in self._model._members(neurons)]
         return values[0] if len(values) == 1 else np.concatenate([np.empty(0), *values])
 
@@ -125,7 +128,7 @@ class Simulation:
     ) -> None:
         """Give neurons new parameters or variables from now on, as `Population.set` does."""
         self._check_is_alive()
-        self._model._set(neurons, {**(values or {}), **named})
+        self._model._set(neurons, by_name(values, named))
 
     def fire(self, neurons: Neurons, times: ArrayLike | Iterable[ArrayLike] | None = None) -> None:
         """Have neurons of a spike source fire, beside the spikes that its model gives it.

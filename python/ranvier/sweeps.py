@@ -15,7 +15,8 @@ from typing import Any
 import numpy as np
 
 from ranvier import _command, _native, _progress, _request
-from ranvier._lists import Lists
+from ranvier._arguments import expect
+from ranvier._labels import is_finite, label
 from ranvier._saving import save_text
 from ranvier._stopping import passing_on_stops
 from ranvier._table import Table
@@ -28,6 +29,11 @@ from ranvier.reading import Run
 from ranvier.rules import FromArrays
 
 UNFINISHED = 75
+# What `sweep` calls the options of the command.
+_KEYWORDS = _command.OF_A_LAUNCH | {"statistics-from": "statistics_from"}
+_KEYWORDS |= {
+    it: it for it in ("out", "duration", "vary", "points", "seeds", "trials", "threads", "cores", "memory")
+}
 
 
 def sweep(
@@ -83,6 +89,7 @@ def sweep(
         A row for each run, with its parameters, `seed`, `trial`, `state`, `store` and `error`, and if it is
             finished its `mean_rate_hz`, `rate_hz.NAME` for each population, and more.
     """
+    expect("measure", measure, Callable | None, "a function that takes a Run")  # type: ignore[arg-type]
     if isinstance(slurm, str):
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
     # The command reads a run's model itself, since it must not retire that run.
@@ -90,7 +97,7 @@ def sweep(
     trial = model.trial if isinstance(model, Run) and not start_from else None
     model = model.model if isinstance(model, Run) else model
     _request.settle(start_from)
-    points, vary = None if points is None else _points(points), _axes(vary or {})
+    points, vary = None if points is None else _points(points), _axes({} if vary is None else vary)
     all_points, out = _combinations(points, vary), _command.location(out)
     if isinstance(start_from, Run) and start_from._unsaved and start_from._unsaved.has_input:
         if any("model" in point for point in all_points):
@@ -118,6 +125,8 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
+        for path, value in [*(it for point in all_points for it in point.items()), *paths.items()]:
+            _check_is_finite(path, value)
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -147,6 +156,8 @@ def sweep(
         told = _carry_out(["sweep-request", request, *design, *_command.flags(options), *sbatch], progress)
     parameters = {"seed", "trial", *paths, *(name for point in all_points for name in point)} - {"model"}
     for row, run_id in zip(told["runs"], told["run_ids"], strict=True):
+        if isinstance(row["error"], str):
+            row["error"] = _command.with_keywords(row["error"], _KEYWORDS)
         if measure and row["state"] == "finished":
             run = Run(row["store"], run_id)._ending_at(row["committed_ms"])
             row.update(_columns(measure(run), row, parameters))
@@ -157,10 +168,16 @@ def _points(points: Iterable[Mapping[str, Any]]) -> list[Tree]:
     """Copy each at once, since a generator may yield one dictionary again and again."""
     if isinstance(points, Mapping):
         raise UsageError("points is one dictionary; give a list of them, or give lists of values as `vary`")
-    return [dict(it) for it in points]
+    expect("points", points, Iterable, "a list of dictionaries")
+    copies = []
+    for point in points:
+        expect("a point", point, Mapping, "a dictionary of parameters")
+        copies.append(dict(point))
+    return copies
 
 
 def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
+    expect("vary", vary, Mapping, "a dictionary with a list of values for each parameter")
     for name, values in vary.items():
         if isinstance(values, str) or not isinstance(values, Iterable):
             raise UsageError(f'vary has one value for "{name}"; give a list of them')
@@ -177,6 +194,11 @@ def _combinations(
     if not (grid and listed):
         raise UsageError("there are no points to run; give at least one value of each parameter")
     return [_with_home({**point, **rest}) for point in listed for rest in grid]
+
+
+def _check_is_finite(path: str, value: object) -> None:
+    if isinstance(value, float | np.floating | np.ndarray | list | tuple) and not is_finite(value):
+        raise UsageError(f'a value of "{path}" is infinite or NaN, which no model holds; give a large number')
 
 
 def _with_home(point: Tree) -> Tree:
@@ -228,7 +250,7 @@ def _write_models(
             )
         if not isinstance(made := model(**point), Model):
             raise UsageError(f"the function returned {made!r}; have it return a Model")
-        point |= {name: _label(value) for name, value in point.items() if isinstance(value, FromArrays)}
+        point |= {name: label(name, value) for name, value in point.items()}
         save(made, file := folder / f"{number}.json")
         point["model"] = {"file": str(file), "seed": None if parent else made._seed}
     return str(folder / "0.json"), None
@@ -243,12 +265,6 @@ def _dt_of(model_file: str) -> float | None:
 
 def _overriding(model: Model) -> Callable[..., Model]:
     return lambda **changes: model.copy().set(changes)
-
-
-def _label(synapses: FromArrays) -> str:
-    """Return a word that tells a list from all others, and is the same in the next call."""
-    summary = Lists().add(synapses)["list"]
-    return f"list-{summary['digest'][:8]}{summary['layout'][:8]}"
 
 
 def _carry_out(arguments: list[str], progress: bool) -> Tree:
@@ -284,7 +300,7 @@ def _carry_out(arguments: list[str], progress: bool) -> Tree:
         if (text := printed.read()) and not has_other_error:
             return dict(parse(text))
     failure = StoppedError if process.returncode == UNFINISHED else UsageError
-    raise _command.complaint(process.returncode, "".join(other_lines), failure)
+    raise _command.complaint(process.returncode, "".join(other_lines), failure, _KEYWORDS)
 
 
 def _columns(measured: object, row: Mapping[str, Any], parameters: set[str]) -> Mapping[str, Any]:

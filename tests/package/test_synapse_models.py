@@ -277,7 +277,7 @@ def test_learning_stops_and_goes_on_where_a_fork_says(keys: dict[str, Any]) -> N
         ({"on_post": "I_syn_ex_post += w"}, "only when its source fires"),
         ({"on_pre": "I_syn_ex_post = w"}, "can only add"),
         ({"on_pre": "I_syn_in_post += w"}, "add to I_syn_in_post, but their receptor has"),
-        ({"on_pre": "ge += w"}, "the target's is ge_post"),
+        ({"on_pre": "ge += w"}, "one of the target would be ge_post"),
         ({"on_pre": "w += u_post"}, "their target has no u"),
         ({"on_pre": "w += V_m_pre*nS"}, "their source has no V_m"),
         ({"post_update": "V_m_post = 0"}, "their target's own"),

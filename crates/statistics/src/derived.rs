@@ -71,12 +71,23 @@ impl SignalQuery<'_> {
 
     fn selected(&self, mut all: Vec<SignalSeries>) -> Result<Vec<SignalSeries>, String> {
         all.iter_mut().for_each(|series| series.cut_to(&self.span));
-        let form = |it: &SignalSeries| (it.steps.clone(), it.signal.bin_steps, it.signal.unit.clone());
-        let Some(other) = all.iter().find(|series| form(series) != form(&all[0])) else { return Ok(all) };
+        let form = |it: &SignalSeries| (it.signal.bin_steps, it.signal.unit.clone());
+        let in_other_form = all.iter().find(|series| form(series) != form(&all[0]));
+        let at_other_times = all.iter().find(|series| series.steps != all[0].steps);
+        let Some(other) = in_other_form.or(at_other_times) else { return Ok(all) };
         let [ours, theirs] = [&all[0], other].map(|it| &self.log.header().populations[it.population].name);
+        let name = &other.signal.name;
+        if in_other_form.is_some() {
+            return Err(format!(
+                "{ours:?} and {theirs:?} have {name:?} in other bins or units; read them apart"
+            ));
+        }
+        let grid = self.log.header().time_grid();
+        let [our_times, their_times] = [&all[0], other]
+            .map(|it| format!("from {} to {} ms", grid.ms(it.steps.start), grid.ms(it.steps.end)));
         Err(format!(
-            "{ours:?} and {theirs:?} have {:?} in other bins or units; read them apart",
-            other.signal.name
+            "{ours:?} has {name:?} {our_times}, and {theirs:?} {their_times}; \
+             read a time in which both have it, or read them apart"
         ))
     }
 }

@@ -59,7 +59,9 @@ impl WeightReader<'_> {
     ) -> Result<(Vec<Synapse>, BTreeMap<Step, Vec<f64>>), WeightsError> {
         let (mut synapses, mut weights) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let network = self.recording(&steps, false).await?;
-        for (index, record, number) in self.records(&network, false)? {
+        let records = self.records(&network, false)?;
+        self.check_has_recorded_targets(&records)?;
+        for (index, record, number) in records {
             let recorded = self.recorded_synapses(index, record)?;
             let mut next = recorded.iter().cycle();
             let keep = |sample: Sample| {
@@ -91,6 +93,22 @@ impl WeightReader<'_> {
             .await?;
         }
         Ok(weights)
+    }
+
+    /// Refuses targets of which none was recorded. An empty answer would read as if they had no synapses.
+    fn check_has_recorded_targets(&self, records: &[NumberedRecord]) -> Result<(), WeightsError> {
+        let mut has_chosen = false;
+        for &(index, record, _) in records {
+            let neurons = &self.network.populations[self.network.projections[index].target].neurons;
+            for neuron in neurons.clone().filter(|&neuron| self.ends.targets.contains(neuron)) {
+                if record.targets.position(neuron - neurons.start).is_some() {
+                    return Ok(());
+                }
+                has_chosen = true;
+            }
+        }
+        let problem = "no weight onto these targets was recorded; choose others, or replay them";
+        if has_chosen { Err(WeightsError::Refused(problem.into())) } else { Ok(()) }
     }
 
     /// The synapses of a `record` onto the chosen targets, in the order of their samples.

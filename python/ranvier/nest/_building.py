@@ -10,17 +10,11 @@ from typing import Any
 import numpy as np
 
 from ranvier.equations import NeuronModel, SynapseModel
-from ranvier.nest import (
-    _connecting,
-    _difference_checks,
-    _initial_values,
-    _pairings,
-    _properties,
-    _synapse_collection,
-)
+from ranvier.nest import _connecting, _difference_checks, _pairings, _properties, _synapse_collection
 from ranvier.nest._catalog import Role, learns
 from ranvier.nest._errors import NESTErrors, refuse, unknown
 from ranvier.nest._geometry import Layer
+from ranvier.nest._initial_values import of_new_nodes
 from ranvier.nest._kernel import kernel
 from ranvier.nest._limits import check_params, check_synapses
 from ranvier.nest._node_collection import NodeCollection, to_json
@@ -58,7 +52,7 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
         _difference_checks.check_create()
         layer = None if positions is None else Layer.of(positions, int(n))
         size = len(layer.positions) if layer else int(n)
-        starts = _initial_values.of_new_nodes(found, size, layer, kernel.network.dt)
+        starts = of_new_nodes(found, size, layer, kernel.network.dt)
         nodes = NodeCollection._of(kernel.network.nodes.add(found, size, layer))
         for name, values in starts.items():
             nodes._parts[0].block.put_each(name, np.arange(size), values)

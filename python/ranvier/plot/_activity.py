@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Literal
 
 import numpy as np
 
+from ranvier._arguments import expect, expect_count, expect_name
 from ranvier.activity import Samples
 from ranvier.plot._style import (
     BLUE,
@@ -17,6 +18,7 @@ from ranvier.plot._style import (
     Band,
     axes,
     bands,
+    expect_run,
     label,
     legend,
     log_key,
@@ -33,6 +35,7 @@ if TYPE_CHECKING:
 RASTER_MS = 1000
 BINS = 250
 MOST_SPIKES_TO_BIN = 5e7
+_HOW_MANY = "how many to show, and choose which by `populations`, as in E[[0, 1]]"
 
 
 def raster(
@@ -56,6 +59,8 @@ def raster(
         neurons: About how many to show. Each population gives its first, in proportion to its size.
         ax: Where.
     """
+    expect_run(run)
+    expect_count("neurons", neurons, _HOW_MANY)
     chosen = run._with_spikes(populations, 0, run._last_step())
     ax = axes(ax, height=5 if len(chosen) < 40 else 7)
     if start is None:
@@ -106,6 +111,7 @@ def rates(
         by: The default is by population if there are few, and else by area.
         ax: Where.
     """
+    expect_run(run)
     chosen = select(run.populations, populations)
     by = by or ("area" if len(chosen) > len(SERIES) and len({it.area for it in chosen}) > 1 else "population")
     start, stop, bin = (None if it is None else run._clock.time(it) for it in (start, stop, bin))
@@ -150,6 +156,7 @@ def voltages(
     ax: Axes | None = None,
 ) -> Axes:
     """Draw the membrane potential of a few recorded neurons, as `samples` draws any variable."""
+    expect_run(run)
     chosen = _holding(run, populations, run.traced)
     return _draw_samples(run, "V_m", run.voltages(chosen, start, stop) if chosen else None, neurons, ax)
 
@@ -175,6 +182,8 @@ def samples(
         neurons: How many to show, spread over those that were recorded.
         ax: Where.
     """
+    expect_run(run)
+    expect_name("variable", variable)
     chosen = _holding(run, populations, run.variables.get(variable, []))
     found = run.samples(variable, chosen, start, stop) if chosen else None
     return _draw_samples(run, variable, found, neurons, ax)
@@ -182,6 +191,7 @@ def samples(
 
 def signal(signal: BinnedSignal, *, ax: Axes | None = None) -> Axes:
     """Draw what `Run.signal`, `Run.lfp` or `BinnedSignal.bold` gives, with a line for each population."""
+    expect("signal", signal, BinnedSignal, 'what a run has read, as in run.signal("rate")')
     ax = axes(ax, height=3.5)
     for name, values, colour in zip(signal.populations, signal.values, cycle(SERIES)):
         ax.plot(signal.times, values, color=colour, lw=0.9, label=name)
@@ -196,6 +206,7 @@ def _holding(run: Run, populations: Selection, neurons: list[int]) -> list[Popul
 
 
 def _draw_samples(run: Run, variable: str, found: Samples | None, neurons: int, ax: Axes | None) -> Axes:
+    expect_count("neurons", neurons, _HOW_MANY)
     ax = axes(ax, height=3.5)
     what, option = ("voltage", "record_V_m") if variable == "V_m" else (variable, "record")
     if found is None:

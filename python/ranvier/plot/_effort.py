@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ranvier.plot._style import BLUE, RED, axes, legend, say_empty
+from ranvier.plot._style import BLUE, RED, axes, expect_run, legend, say_empty
 from ranvier.reading import Run
 
 if TYPE_CHECKING:
@@ -29,6 +29,7 @@ def timing(run: Run, epoch: int | None = None, *, ax: Axes | None = None) -> Axe
 
     The rank with the least grey is the one that the others waited for.
     """
+    expect_run(run)
     ax = axes(ax)
     if run.committed == run.start:
         return say_empty(ax, "nothing is committed yet")
@@ -61,6 +62,7 @@ def recoveries(run: Run, *, ax: Axes | None = None) -> Axes:
 
     A flat stretch is time that was lost, or the pause between two launches.
     """
+    expect_run(run)
     ax = axes(ax)
     epochs, windows = run.epochs(), run.windows()
     if not epochs:

@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._arguments import expect, expect_count
 from ranvier.errors import UsageError
 from ranvier.model import Model
-from ranvier.plot._style import BLUE, GREY, HEAT, RED, axes, legend, ramp, say_empty
+from ranvier.plot._style import BLUE, GREY, HEAT, RED, axes, expect_run, legend, ramp, say_empty
 from ranvier.population import Population, Selection, locate
 from ranvier.reading import Run
 
@@ -44,6 +45,9 @@ def sheet(
         bins: How many squares each has along its longer side.
         ax: Where. The maps are laid out inside it.
     """
+    expect_run(run)
+    expect_count("frames", frames)
+    expect_count("bins", 0 if bins is None else bins)
     recorded = run._with_all_spikes(populations, *run._span(start, stop))
     chosen = [it for it in recorded if populations is not None or it._has_positions()]
     if not chosen or frames < 1:
@@ -96,7 +100,8 @@ def connections(
         seed: That of the synapses, as for `Model.synapses`, unless `model` is a run.
         ax: Where.
     """
-    if len(neuron) != 1 or direction not in ("inputs", "outputs"):
+    expect("model", model, Model | Run, "a Model or a Run")
+    if not isinstance(neuron, Population) or len(neuron) != 1 or direction not in ("inputs", "outputs"):
         raise UsageError('choose one neuron, as in E[17], and either "inputs" or "outputs"')
     model, seed = (model.model, model.seed) if isinstance(model, Run) else (model, seed)
     [own], populations = model._members(neuron), list(model.populations.values())

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 from itertools import accumulate, groupby
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from ranvier._arguments import expect
 from ranvier.population import Population
+from ranvier.reading import Run
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -96,3 +98,8 @@ def say_empty(ax: Axes, why: str) -> Axes:
     ax.text(0.5, 0.5, why, ha="center", va="center", color=GREY, transform=ax.transAxes)
     ax.set_axis_off()
     return ax
+
+
+def expect_run(run: object) -> None:
+    """Refuse anything else, such as the spikes that were read from one."""
+    expect("run", run, Run, "the Run itself, from which this reads what it draws")

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from ranvier._arguments import expect
 from ranvier.model import Model
 from ranvier.plot._style import EXCITATORY, INHIBITORY, axes, bands, label, log_key, ramp, say_empty
 from ranvier.reading import Run
@@ -21,6 +22,7 @@ def wiring(model: Model | Run, *, ax: Axes | None = None) -> Axes:
     """Draw how many synapses a neuron of each population (row) has from each population (column)."""
     from matplotlib.colors import LogNorm
 
+    expect("model", model, Model | Run, "a Model or a Run")
     model = model.model if isinstance(model, Run) else model
     populations = list(model.populations.values())
     count = len(populations)

@@ -148,7 +148,9 @@ impl<'a> Lowering<'a, '_> {
                 let lowered = self.scope.statements(origin, std::slice::from_ref(&statement), None);
                 let lowered = lowered.map_err(|mut error| {
                     if error.problem == format!("unknown variable {name:?}") {
-                        error.fix += &format!(" (the target's is {name}{OF_TARGET})");
+                        error.fix += &format!(
+                            " (no variable is temporary, and one of the target would be {name}{OF_TARGET})"
+                        );
                     }
                     error
                 });

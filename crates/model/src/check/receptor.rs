@@ -138,7 +138,10 @@ fn check_input(
     let names = &target.compiled.receptors;
     let reached = [false, true].map(|is_negative| receptor.index(is_negative));
     if reached.iter().any(|&nth| target.weights_need_unit[nth]) && weight.as_constant() != Some(0.0) {
-        require_unit(table)?;
+        require_unit(
+            table,
+            "write them with their unit, as in \"5*Hz\", or put it in the receptor, as in \"rate += weight*Hz\"",
+        )?;
     }
     if let Some(number) = table.get("receptor").filter(|chosen| chosen.json.is_number()) {
         let (written, sorted) = (&names[reached[0]], &names[number.number()? as usize - 1]);
@@ -184,13 +187,10 @@ fn check_input(
 }
 
 /// Refuses a projection or a drive unless all numbers of its weight, and the bound of that, are written with a unit.
-pub(super) fn require_unit(table: Node) -> Result<()> {
+pub(super) fn require_unit(table: Node, fix: &str) -> Result<()> {
     let weight = table.get("weight").filter(|_| table.find("/rule/list/weight").is_none());
     let Some((weight, unit)) = weight.and_then(|node| Some((node, node.written_unit()?))) else {
-        return weight.unwrap_or(table).refuse(
-            "it is not clear in which unit these weights are",
-            "write them with their unit, as in \"5*Hz\", or put it in the receptor, as in \"rate += weight*Hz\"",
-        );
+        return weight.unwrap_or(table).refuse("it is not clear in which unit these weights are", fix);
     };
     let mut numbers = [weight].into_iter().chain(table.find("/params/Wmax"));
     numbers.try_for_each(|node| read_all(node.with_dimension(unit.dimension, false)))

@@ -255,7 +255,8 @@ impl<'a> SynapseNode<'a> {
                     return node.refuse(problem, "give a unit of that kind");
                 }
                 None if !weight.fits_plain_numbers && node.json.as_f64() != Some(0.0) => {
-                    projection.map_or(Ok(()), require_unit)?
+                    let fix = "write them with the unit of w, as in \"0.5*nA\" for \"w : nA\"";
+                    projection.map_or(Ok(()), |it| require_unit(it, fix))?
                 }
                 _ => {}
             }

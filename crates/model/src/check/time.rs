@@ -56,7 +56,12 @@ pub(super) fn span(table: Node, network: &Network) -> Result<Range<Step>> {
 
 /// The time between samples or draws.
 pub(super) fn interval_steps(interval: Node, network: &Network) -> Result<Step> {
-    match network.whole_steps("an interval", interval.number()?).map_err(|error| interval.blame(error))? {
+    let ms = interval.number()?;
+    let steps = match network.whole_steps("an interval", ms) {
+        Err(_) if ms < network.dt_ms => 0,
+        steps => steps.map_err(|error| interval.blame(error))?,
+    };
+    match steps {
         0 => interval.expected(&format!("at least one step, {} ms", network.dt_ms)),
         steps => Ok(steps),
     }
