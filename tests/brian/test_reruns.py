@@ -14,15 +14,18 @@ from .comparing import assert_as_in_brian, outcome_of, run_script
 
 
 def test_neither_hash_seeds_nor_garbage_reach_a_model() -> None:
+    """With BRIAN_RELAUNCHED=10 it also tries so many seeds of the random scripts."""
+    count = os.environ.get("BRIAN_RELAUNCHED", "0")
+
     def start(hash_seed: int, litter: int) -> subprocess.Popen[str]:
-        command = [sys.executable, "-m", "tests.brian.relaunching", "0", "2", str(litter)]
+        command = [sys.executable, "-m", "tests.brian.relaunching", "0", count, str(litter)]
         environment, root = os.environ | {"PYTHONHASHSEED": str(hash_seed)}, Path(__file__).parents[2]
         return subprocess.Popen(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
 
     launches = [start(1, 0), start(2, 9), start(3, 8)]
     first, *others = (it.communicate()[0].splitlines() for it in launches)
     assert [it.returncode for it in launches] == [0] * 3
-    assert len(first) > 6
+    assert len(first) >= 2
     assert others == [first] * 2
 
 

@@ -35,7 +35,8 @@ def run_brian_script(lab: Lab, seed: int, seconds: float) -> None:
         calm = lab.folder / "calm" / Path(store).name
         if len({json.loads(read("status --json", it))["spike_digest"] for it in (store, calm)}) > 1:
             lab.complain("B1", f"{store} has another digest")
-        for output in "spikes", "weights --digest":
+        learnt = (f"weights --digest --variable {it}_" for it in ("w", "a", "b", "s"))
+        for output in "spikes", *learnt:
             if read(output, store) != read(output, calm):
                 lab.complain("L1", f"{store} gives another `{output}`")
         if (done := ranvier("verify", store)).returncode:
