@@ -56,6 +56,8 @@ pub struct Config {
     pub far_sources: Vec<(Range<NeuronId>, Step)>,
     /// Whether the caller keeps idle cores running. Waking a thread is then cheap, so threads without work sleep at once.
     pub cores_stay_awake: bool,
+    /// If it is set, the blocks' times are drawn from it and not measured. A test then has the same blocks whatever else its host does.
+    pub cost_seed: Option<u64>,
 }
 
 impl Default for Config {
@@ -70,6 +72,7 @@ impl Default for Config {
             instructions: Instructions::Best,
             far_sources: Vec::new(),
             cores_stay_awake: false,
+            cost_seed: None,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ranvier_model::Step;
+use ranvier_random::Key;
 
 use super::CpuEngine;
 use super::builder::Keep;
@@ -19,6 +20,9 @@ const MOST_COUNTED_STEPS: Step = 1024;
 const FORESIGHT: Step = 8;
 /// Each thread stores for about this long at a time, so that the caller is never kept waiting.
 const LONGEST_STORING_NS: f64 = 3e8;
+
+/// With a [seed for the costs](crate::Config::cost_seed), a neuron's step takes from the first to the second of these times.
+const DRAWN_NS: [f64; 2] = [1e3, 3e4];
 
 /// What has been measured, and when to look again.
 pub struct Measurements {
@@ -90,7 +94,9 @@ impl CpuEngine {
         *steps_left = steps_left.saturating_sub(steps);
         (measured.age, measured.steps) = (measured.age.saturating_add(steps), measured.steps + steps);
         measured.advancing += took;
-        let is_timed = measured.steps >= TIMED_STEPS && measured.timed_at.elapsed() >= TIMED_FOR;
+        let is_measured = self.layout.config.cost_seed.is_none();
+        let is_timed =
+            measured.steps >= TIMED_STEPS && (!is_measured || measured.timed_at.elapsed() >= TIMED_FOR);
         let has_split = is_timed && self.balance();
         let is_counted = has_split || self.measured.age >= self.measured.next_count;
         let expected_ns = if is_counted { self.choose_stored() } else { 0.0 };
@@ -100,7 +106,10 @@ impl CpuEngine {
             self.measured.storing += began.elapsed();
             // On some machines fresh memory is many times as dear as on others. A short pause says little about that.
             let taken_ns = began.elapsed().as_nanos() as f64 * self.measured.threads() as f64;
-            if !has_split && expected_ns > LONGEST_STORING_NS * self.measured.threads() as f64 / 4.0 {
+            if is_measured
+                && !has_split
+                && expected_ns > LONGEST_STORING_NS * self.measured.threads() as f64 / 4.0
+            {
                 self.layout.storing_factor *= (taken_ns / expected_ns).clamp(1.0, 4.0);
             }
         }
@@ -129,21 +138,35 @@ impl CpuEngine {
         stored_ns
     }
 
-    /// Takes the blocks' times, and splits those that the threads wait for. Says whether it has split any.
-    fn balance(&mut self) -> bool {
+    /// What a step of each block has taken in the last so many `steps`. It notes whether the engine has waited or lacked cores.
+    fn take_times_ns(&mut self, steps: f64) -> Vec<f64> {
         let busy = self.take_work();
         let Self { layout, measured, .. } = self;
-        let (steps, advancing) =
-            (f64::from(std::mem::take(&mut measured.steps)), std::mem::take(&mut measured.advancing));
+        if let Some(key) = layout.config.cost_seed.map(Key::root) {
+            let each_ns = |neuron| DRAWN_NS[0] + (DRAWN_NS[1] - DRAWN_NS[0]) * key.uniform(neuron);
+            return layout
+                .blocks
+                .iter()
+                .map(|it| it.neurons.len() as f64 * each_ns(it.neurons.start))
+                .collect();
+        }
+        let advancing = std::mem::take(&mut measured.advancing);
         measured.is_waiting =
             2 * advancing < std::mem::replace(&mut measured.timed_at, Instant::now()).elapsed();
         let working = measured.threads();
         if let Some(running_share) = self.scheduler.contention.take_running_share(working) {
             measured.limit.judge(working, running_share);
         }
+        busy.iter().map(|busy| busy.as_nanos() as f64 / steps).collect()
+    }
+
+    /// Takes the blocks' times, and splits those that the threads wait for. Says whether it has split any.
+    fn balance(&mut self) -> bool {
+        let (steps, working) = (f64::from(std::mem::take(&mut self.measured.steps)), self.measured.threads());
+        let times_ns = self.take_times_ns(steps);
+        let Self { layout, measured, .. } = self;
 
         // A thread that loses its core makes some block look slow, but hardly the same one twice.
-        let times_ns: Vec<f64> = busy.iter().map(|busy| busy.as_nanos() as f64 / steps).collect();
         let earlier_ns = measured.earlier_ns.replace(times_ns.clone());
         for ((block, now_ns), earlier_ns) in
             layout.blocks.iter_mut().zip(times_ns).zip(earlier_ns.iter().flatten())

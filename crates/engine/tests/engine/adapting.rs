@@ -39,6 +39,21 @@ fn synapses_are_stored_once_their_sources_fire_whatever_was_expected() {
 }
 
 #[test]
+fn with_a_seed_for_the_costs_blocks_are_split_as_that_decides() {
+    let blocks_with = |seed, steps| {
+        let config = Config { threads: 4, cost_seed: Some(seed), ..Config::default() };
+        let all = [0..100, 100..20_100];
+        let mut engine = CpuEngine::build(waking(0), 1, &all, &config, 0).unwrap();
+        engine.advance(steps, &mut Vec::new()).unwrap();
+        Vec::from_iter(engine.save(&all).into_iter().map(|states| states.neurons))
+    };
+    let all = || Vec::from_iter((0..6).map(|seed| blocks_with(seed, 400)));
+    let (first, unsplit) = (all(), blocks_with(0, 1));
+    assert_eq!(first, all());
+    assert!(first.iter().any(|it| it.len() > unsplit.len()) && first.iter().any(|it| *it != first[0]));
+}
+
+#[test]
 fn stored_synapses_stay_when_other_neurons_leave_and_after_a_rollback() {
     let (config, two_blocks) = (Config::default(), 100 + 2 * 8192);
     let mut engine = CpuEngine::build(waking(0), 1, &[0..100, 100..20_100], &config, 0).unwrap();

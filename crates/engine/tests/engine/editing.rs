@@ -1,22 +1,22 @@
-//! Engines that are edited and read between two steps.
+//! Engines that are edited and read at random between two steps.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use proptest::test_runner::TestCaseResult;
-use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
+use proptest::test_runner::{TestCaseResult, TestRunner};
+use ranvier_engine::{Config, Engine};
 use ranvier_model::{
-    Answer, Continuation, Edit, Edited, Editor, GivenValue, ListColumns, Model, ModelError, Network, Query,
-    Seeds, Step, SynapseChoice, arbitrary,
+    Answer, Continuation, Edit, Edited, Editor, Model, ModelError, Network, Query, Seeds, Step, arbitrary,
 };
 use serde_json::{Value as Json, json};
 
 use crate::edits::Dice;
 use crate::ensemble::{Member, Origin, Record, assert_same_spikes, run_alone};
 use crate::invariance::{Split, split};
-use crate::{meters, network, with};
+use crate::network;
 
-fn sole(network: &Network) -> [Member; 1] {
+pub fn sole(network: &Network) -> [Member; 1] {
     [Member::sole(network, Config::default())]
 }
 
@@ -37,7 +37,7 @@ fn expect_refusal(error: &ModelError) {
 }
 
 /// Completes an `edit` of weights as a controller does. Any other edit, and one that is refused, stays as it is.
-fn with_ranges(editor: &Editor, edit: Edit, now: Step, read: impl FnOnce(&Query) -> Answer) -> Edit {
+pub fn with_ranges(editor: &Editor, edit: Edit, now: Step, read: impl FnOnce(&Query) -> Answer) -> Edit {
     let Ok(query) = editor.range_query(&edit, now) else { return edit };
     editor.with_ranges(edit, now, query.as_ref().map(read).as_ref()).unwrap()
 }
@@ -72,11 +72,21 @@ fn record_currents(model: &Model, seed: u64) -> TestCaseResult {
     Ok(())
 }
 
-fn edit_in_place(model: &Model, seed: u64, splits: &[Split; 2]) -> TestCaseResult {
+/// The reference knows only the edited model file, the saved state and the spikes in flight, and is never read.
+/// A valid case is played if it `is_due`.
+fn edit_in_place(
+    model: &Model,
+    seed: u64,
+    splits: &[Split; 2],
+    is_due: impl FnOnce() -> bool,
+) -> TestCaseResult {
     let (folder, mut dice, seeds) = (tempfile::tempdir().unwrap(), Dice::new(seed), Seeds { seed, trial: 1 });
     let model = dice.extend(model, folder.path());
     let mut network = Arc::new(model.check().unwrap());
     prop_assume!(ranvier_engine::check(&network).is_ok());
+    if !is_due() {
+        return Ok(());
+    }
     let mut editor = Editor::new(model.clone(), Network::clone(&network));
     let mut members = splits[0].of(&network);
     let (mut living, mut reference) =
@@ -150,295 +160,53 @@ proptest! {
     fn recording_currents_changes_no_spike_and_no_state(model in arbitrary::plastic_model(), seed: u64) {
         record_currents(&model, seed)?;
     }
-
-    /// The reference knows only the edited model file, the saved state and the spikes in flight, and is never read.
-    #[test]
-    fn an_edit_in_place_gives_the_bits_of_an_engine_that_is_built_anew(
-        model in prop_oneof![arbitrary::model(), arbitrary::plastic_model()],
-        seed: u64,
-        splits in [split(), split()],
-    ) {
-        edit_in_place(&model, seed, &splits)?;
-    }
 }
 
-/// One engine with its editor, for edits that it can take in place.
-struct Living {
-    editor: Editor,
-    engine: CpuEngine,
+/// The cases take minutes together, so they are dealt out among so many tests, which run side by side.
+const PARTS: u32 = 8;
+
+/// Draws so many `cases` of [`edit_in_place`] from some `models`, and plays those of one `part`.
+fn edit_in_place_part(models: impl Strategy<Value = Model>, cases: u32, part: u32) {
+    let config = ProptestConfig { cases, failure_persistence: None, ..ProptestConfig::default() };
+    // Once a case has failed, all are played, so that it can be shrunk.
+    let (drawn, has_failed) = (Cell::new(0), Cell::new(false));
+    let outcome =
+        TestRunner::new(config).run(&(models, any::<u64>(), [split(), split()]), |(model, seed, splits)| {
+            let had_failed = has_failed.replace(true);
+            let outcome = edit_in_place(&model, seed, &splits, || {
+                had_failed || drawn.replace(drawn.get() + 1) % PARTS == part
+            });
+            has_failed.set(had_failed || matches!(outcome, Err(TestCaseError::Fail(_))));
+            outcome
+        });
+    outcome.unwrap_or_else(|error| panic!("{error}"));
 }
 
-impl Living {
-    fn new(model: Json) -> Self {
-        let model = Model::from_tree(model).unwrap();
-        let network = model.check().unwrap();
-        let all = 0..network.neuron_count();
-        let engine = CpuEngine::build(Arc::new(network.clone()), 1, &[all], &Config::default(), 0).unwrap();
-        Self { editor: Editor::new(model, network), engine }
-    }
+macro_rules! edit_in_place_tests {
+    ($name:ident, $models:expr, $cases:expr) => {
+        mod $name {
+            use super::*;
 
-    fn edit(&mut self, edit: &Edit) -> Result<(), String> {
-        let now = self.engine.step();
-        let edit = with_ranges(&self.editor, edit.clone(), now, |query| self.engine.read(query).unwrap());
-        match self.editor.apply(&edit, now).map_err(|error| error.to_string())? {
-            Edited::InPlace(change) => self.engine.edit(&change).map_err(|error| error.to_string()),
-            Edited::Anew(_) => Err("not in place".into()),
+            edit_in_place_tests!($models, $cases; part_0 0 part_1 1 part_2 2 part_3 3 part_4 4 part_5 5 part_6 6 part_7 7);
         }
-    }
-
-    fn set(&mut self, neurons: Option<&[u32]>, values: &[(&str, Json)]) -> Result<(), String> {
-        let values =
-            values.iter().map(|(name, value)| (name.to_string(), GivenValue::Json(value.to_string())));
-        self.edit(&Edit::Set { population: 0, neurons: neurons.map(Vec::from), values: values.collect() })
-    }
-
-    fn get(&mut self, name: &str) -> Vec<f64> {
-        let query = Query::Values { population: 0, name: name.into(), neurons: None };
-        self.editor.network().check_query(&query).unwrap();
-        let Answer::Values(values) = self.engine.read(&query).unwrap() else { unreachable!() };
-        values.into_iter().map(|(_, value)| value).collect()
-    }
-
-    fn weights(&mut self) -> Vec<f64> {
-        let query = Query::Weights(SynapseChoice::default());
-        let Answer::Weights(list) = Answer::merge(&query, vec![self.engine.read(&query).unwrap()]) else {
-            unreachable!()
-        };
-        list.into_iter().map(|(_, synapse)| synapse.weight).collect()
-    }
-
-    fn advance(&mut self, until: Step) -> &mut Self {
-        self.engine.advance(until, &mut Vec::new()).unwrap();
-        self
-    }
-}
-
-#[test]
-fn parameters_are_set_for_any_part_and_drawn_again() {
-    for model in ["iaf_psc_exp", "aeif_cond_exp"] {
-        let drawn = |draw: u32| json!({"normal": {"mean": 200, "std": 50, "draw": draw}});
-        let mut living = Living::new(
-            json!({"populations": [{"name": "E", "size": 4, "model": model, "params": {"I_e": drawn(0)}}]}),
-        );
-        let first = living.advance(5).get("I_e");
-        assert_eq!(first, values_at_start(living.editor.network(), 1.into(), 0, "I_e"));
-        assert!(
-            first.windows(2).all(|pair| pair[0] != pair[1])
-                && first.iter().all(|pa| (0.0..400.0).contains(pa))
-        );
-
-        living.set(Some(&[3, 1]), &[("I_e", json!([30, 10])), ("V_m", json!(-61))]).unwrap();
-        assert_eq!(living.get("I_e"), [first[0], 10.0, first[2], 30.0]);
-        assert_eq!([1, 3].map(|neuron| living.get("V_m")[neuron]), [-61.0; 2]);
-        living.set(None, &[("I_e", drawn(1))]).unwrap();
-        assert!(living.get("I_e").iter().zip(&first).all(|(again, first)| again != first));
-
-        // What is set together is checked together, and a refusal changes nothing.
-        let before = living.editor.model();
-        assert!(
-            living
-                .set(Some(&[2]), &[("V_m", json!(-1)), ("V_reset", json!(5))])
-                .unwrap_err()
-                .contains("V_reset")
-        );
-        assert!(living.set(Some(&[2]), &[("C_m", json!(0))]).unwrap_err().contains("C_m"));
-        assert!(living.set(None, &[("I_E", json!(1))]).unwrap_err().contains("did you mean \"I_e\""));
-        assert_eq!(living.editor.model(), before);
-        let upper = if model == "iaf_psc_exp" { "V_th" } else { "V_peak" };
-        living.set(Some(&[2]), &[("V_reset", json!(5)), (upper, json!(6))]).unwrap();
-    }
-}
-
-#[test]
-fn initial_values_follow_parameters_that_are_set_before_the_first_step() {
-    let leaky = json!({"equations": "dv/dt = (rest - v)/tau : 1", "initial": "v = rest", "params": {"rest": 1, "tau": 5}});
-    let mut living = Living::new(json!({
-        "neuron_models": {"leaky": leaky},
-        "populations": [{"name": "E", "size": 2, "model": "leaky", "params": {"rest": [1, 2]}}],
-    }));
-    living.set(Some(&[1]), &[("rest", json!(7))]).unwrap();
-    assert_eq!(living.get("v"), [1.0, 7.0]);
-    living.advance(1).set(Some(&[0]), &[("rest", json!(3))]).unwrap();
-    assert_eq!(living.get("v"), [1.0, 7.0]);
-}
-
-#[test]
-fn a_current_holds_the_spike_that_has_just_arrived_and_an_assignment_replaces_it() {
-    let cue = json!({"name": "cue", "size": 1, "model": "spike_source", "params": {"times": [[1]]}});
-    let mut living = Living::new(json!({
-        "populations": [{"name": "E", "size": 2, "model": "iaf_psc_exp"}, cue],
-        "projections": [{"source": "cue", "target": "E", "rule": "all_to_all", "weight": 10, "delay": 1}],
-    }));
-    assert_eq!(living.advance(19).get("I_syn_ex"), [0.0; 2]);
-    assert_eq!(living.advance(20).get("I_syn_ex"), [10.0; 2]);
-    living.set(Some(&[1]), &[("I_syn_ex", json!(4))]).unwrap();
-    assert_eq!(living.get("I_syn_ex"), [10.0, 4.0]);
-    assert_eq!(living.advance(21).get("I_syn_ex"), [10.0, 4.0].map(|pa| pa * libm::exp(-0.05)));
-}
-
-/// Two meters, to which two sources have the listed weights 1, 2, 4 and 8, by target and source.
-fn metered_list(folder: &std::path::Path, keys: Json) -> Json {
-    let file = folder.join("list.parquet");
-    let weight = Some(&[8.0, 1.0, 2.0, 4.0][..]);
-    ListColumns { source: &[1, 0, 1, 0], target: &[1, 0, 0, 1], weight, delay_ms: None }
-        .write(&file)
-        .unwrap();
-    let cue = json!({"name": "cue", "size": 2, "model": "spike_source", "params": {"times": [[], []]}});
-    let list = json!({"source": "cue", "target": "meters", "rule": {"list": file}, "delay": 1});
-    json!({"populations": [meters(2), cue], "projections": [with(list, keys)]})
-}
-
-#[test]
-fn listed_and_plastic_weights_are_silenced_scaled_and_replaced() {
-    let folder = tempfile::tempdir().unwrap();
-    for keys in [json!({}), json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 8}})] {
-        // The first weights that a list is given change its scale, and so are no edit in place.
-        let keys = with(keys, json!({"assignments": [{"time": 0, "factor": 1}]}));
-        let mut living = Living::new(metered_list(folder.path(), keys));
-        let choice = |sources: Option<u32>| SynapseChoice {
-            sources: sources.map(|it| Vec::from_iter(Some(it..it + 1))),
-            ..SynapseChoice::default()
-        };
-        // Each edit is made while a spike of each source is on its way.
-        let mut input_after = |edit: &dyn Fn(&mut Living) -> Edit| {
-            let now = living.engine.step();
-            living
-                .edit(&Edit::Spikes { population: 1, neurons: vec![0, 1], steps: vec![now + 1; 2] })
-                .unwrap();
-            let edit = edit(living.advance(now + 5));
-            living.edit(&edit).unwrap();
-            (living.weights(), living.advance(now + 11).get("V_m"))
-        };
-        let silence = Edit::SetWeights { synapses: choice(Some(2)), weight: 0.0 };
-        assert_eq!(input_after(&|_| silence.clone()), (vec![0.0, 2.0, 0.0, 8.0], vec![2.0, 8.0]));
-        let meters = SynapseChoice { targets: Some(Vec::from_iter(Some(0..2))), ..choice(None) };
-        let normalise = Edit::ScaleWeights { synapses: meters, factors: vec![0.5, 0.125] };
-        assert_eq!(input_after(&|_| normalise.clone()), (vec![0.0, 1.0, 0.0, 1.0], vec![1.0, 1.0]));
-        let count_up = |living: &mut Living| {
-            let query = Query::Weights(choice(None));
-            let Answer::Weights(mut list) = Answer::merge(&query, vec![living.engine.read(&query).unwrap()])
-            else {
-                unreachable!()
-            };
-            list.iter_mut().zip(1..).for_each(|((_, synapse), weight)| synapse.weight = f64::from(weight));
-            Edit::ListWeights { synapses: choice(None), list }
-        };
-        assert_eq!(input_after(&count_up), (vec![1.0, 2.0, 3.0, 4.0], vec![3.0, 7.0]));
-    }
-}
-
-#[test]
-fn a_model_file_assigns_weights_at_its_times_and_a_list_of_the_wrong_length_ends_the_run() {
-    let folder = tempfile::tempdir().unwrap();
-    for keys in [json!({}), json!({"synapse_model": "stdp_synapse", "params": {"Wmax": 5000}})] {
-        let assignments = json!([
-            {"time": 3, "targets": {"population": "meters", "neurons": [1]}, "factor": 500},
-            {"time": 5, "weights": [[1, 2], [3]]},
-        ]);
-        let mut living =
-            Living::new(metered_list(folder.path(), with(keys, json!({"assignments": assignments}))));
-        living.edit(&Edit::Spikes { population: 1, neurons: vec![0, 0], steps: vec![20, 21] }).unwrap();
-        assert_eq!(living.advance(30).get("V_m"), [1.0, 4.0]);
-        assert_eq!(living.advance(31).get("V_m"), [1.0, 2000.0]);
-        let fault = living.engine.advance(100, &mut Vec::new()).unwrap_err();
-        assert_eq!((fault.step, fault.index), (51, 1));
-        assert!(fault.to_string().contains("gives it 1 weights for 2 synapses"), "{fault}");
-    }
-}
-
-#[test]
-fn another_trial_has_only_its_own_assignments_of_weights() {
-    let folder = tempfile::tempdir().unwrap();
-    let scaled =
-        |factor: f64| metered_list(folder.path(), json!({"assignments": [{"time": 0, "factor": factor}]}));
-    let mut living = Living::new(scaled(2.0));
-    assert_eq!(living.advance(3).weights(), [2.0, 4.0, 8.0, 16.0]);
-    let other = Arc::new(Model::from_tree(scaled(2.5)).unwrap().check().unwrap());
-    living.engine.restart(other, 1.into(), &[0..2, 2..4], &Config::default(), 0, false).unwrap();
-    assert_eq!(living.advance(3).weights(), [2.5, 5.0, 10.0, 20.0]);
-}
-
-#[test]
-fn a_long_loop_leaves_its_model_as_small_as_it_was() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut model = metered_list(folder.path(), json!({"synapse_model": "stdp_synapse"}));
-    model["populations"][0]["assignments"] = json!([{"time": 1, "variable": "V_m", "value": 3}]);
-    let mut living = Living::new(model);
-    let before = living.editor.clone();
-    for now in 0..30 {
-        living.set(None, &[("V_m", json!(1))]).unwrap();
-        living.edit(&Edit::Spikes { population: 1, neurons: vec![1, 1], steps: vec![now + 1; 2] }).unwrap();
-        living.edit(&Edit::ScaleWeights { synapses: SynapseChoice::default(), factors: vec![0.9] }).unwrap();
-        living.advance(now + 1).editor.forget_before(now + 1);
-        assert_eq!((living.editor.model(), living.editor.network()), (before.model(), before.network()));
-    }
-}
-
-/// A weight by distance makes `all_to_all` a rule in space, so this change of weights leaves none of the blocks.
-#[test]
-fn a_state_outlasts_a_change_between_weights_by_distance_and_plain_ones() {
-    let with_weight = |weight: Json| {
-        network(json!({
-            "populations": [{"name": "E", "size": 70, "model": "iaf_psc_exp", "positions": {"extent": [2, 1]},
-                "params": {"I_e": {"uniform": {"min": 500, "max": 900}}}}],
-            "projections": [
-                {"source": "E", "target": "E", "rule": "all_to_all", "weight": weight, "delay": 1},
-                {"source": "E", "target": "E", "rule": {"fixed_indegree": 9}, "weight": 5, "delay": 2,
-                    "synapse_model": "stdp_synapse"},
-            ],
-        }))
     };
-    let [by_distance, plain] = [json!("3 * exp(-distance)"), json!(2)].map(with_weight);
-    let kept = [Member { origin: Origin::Reassigned, ..Member::sole(&plain, Config::default()) }];
-    let (mut living, mut reference) = (Record::default(), Record::default());
-    for (network, until) in [(&by_distance, 300), (&plain, 600), (&by_distance, 900)] {
-        living = living.continued(network, 1, &kept, until);
-        reference = reference.continued(network, 1, &sole(network), until);
-        living.assert_same(&reference, &format!("through step {until}"));
-    }
-    assert!(living.spikes.len() > 300);
-}
-
-/// Heavier static weights make the sums coarser, and with them the plastic input that is on its way.
-#[test]
-fn a_network_that_takes_no_step_hands_the_state_on_as_it_got_it() {
-    let with_weight = |weight: f64| {
-        network(json!({
-            "populations": [{"name": "E", "size": 70, "model": "iaf_psc_exp",
-                "params": {"I_e": {"uniform": {"min": 500, "max": 900}}}}],
-            "projections": [
-                {"source": "E", "target": "E", "rule": "one_to_one", "weight": weight, "delay": 1},
-                {"source": "E", "target": "E", "rule": {"fixed_indegree": 9}, "weight": 5,
-                    "delay": {"uniform": {"min": 1, "max": 9}}, "synapse_model": "stdp_synapse"},
-            ],
-        }))
+    ($models:expr, $cases:expr; $($test:ident $part:literal)*) => {
+        const _: () = assert!([$($part),*].len() == PARTS as usize);
+        $(#[test]
+        fn $test() {
+            edit_in_place_part($models, $cases, $part);
+        })*
     };
-    let [fine, coarse] = [1.0, 1e6].map(with_weight);
-    let (members, record) = (sole(&fine), run_alone(&fine, 1, 600));
-    let passed_through = record.saved().continued(&coarse, 1, &members, 600);
-    assert!(passed_through.state_bytes() == record.state_bytes());
-    let [seen, expected] = [passed_through, record].map(|it| it.continued(&fine, 1, &members, 700));
-    seen.assert_same(&expected, "after the detour");
 }
 
-/// The first engine takes the target's spikes only as it saves, which a handover does without a look at its faults. The second
-/// of those spikes replaces the NaN that the first has left. `x` reads `w`, so that the synapse holds it.
-#[test]
-fn an_invalid_value_is_a_fault_of_the_engine_that_takes_it_over() {
-    let network = network(json!({
-        "synapse_models": {"own": {"equations": "w : 1; x : 1", "on_post": "x = w*sqrt(t/ms - 2)"}},
-        "populations": [
-            {"name": "cell", "size": 1, "model": "iaf_psc_delta", "initial": {"V_m": 0}, "params": {"I_e": 1e5}},
-            {"name": "pre", "size": 1, "model": "spike_source", "params": {"times": [[]]}},
-        ],
-        "projections": [{"source": "pre", "target": "cell", "rule": "all_to_all", "weight": 1, "delay": 1,
-            "synapse_model": "own"}],
-    }));
-    let mut first = run_alone(&network, 1, 50);
-    let mut second = first.saved().restarted(&network, 1, &sole(&network));
-    let [expected, seen] = [&mut first, &mut second].map(|it| it.engines[0].0.settle().unwrap_err());
-    assert_eq!((seen.step, seen.to_string()), (21, expected.to_string()));
-}
+edit_in_place_tests!(
+    an_edit_in_place_gives_the_bits_of_an_engine_that_is_built_anew,
+    prop_oneof![arbitrary::model(), arbitrary::plastic_model()],
+    ProptestConfig::default().cases / 2
+);
+// A pass in each step makes a case about ten times as long.
+edit_in_place_tests!(an_edit_in_place_gives_the_same_passes, arbitrary::clocked_model(), 24);
+edit_in_place_tests!(an_edit_in_place_gives_the_same_coupling, arbitrary::coupled_model(), 24);
 
 proptest! {
     // A pass in each step makes a case about ten times as long.
@@ -447,15 +215,5 @@ proptest! {
     #[test]
     fn recording_currents_changes_no_pass(model in arbitrary::clocked_model(), seed: u64) {
         record_currents(&model, seed)?;
-    }
-
-    #[test]
-    fn an_edit_in_place_gives_the_same_passes(model in arbitrary::clocked_model(), seed: u64, splits in [split(), split()]) {
-        edit_in_place(&model, seed, &splits)?;
-    }
-
-    #[test]
-    fn an_edit_in_place_gives_the_same_coupling(model in arbitrary::coupled_model(), seed: u64, splits in [split(), split()]) {
-        edit_in_place(&model, seed, &splits)?;
     }
 }

@@ -111,7 +111,8 @@ impl Record {
                 far_sources.sort_by_key(|(neurons, _)| neurons.start);
                 // That makes idle threads sleep at once, which must change nothing.
                 let cores_stay_awake = config.threads.is_multiple_of(3);
-                let config = &Config { far_sources, cores_stay_awake, ..config.clone() };
+                let cost_seed = Some(seeds.seed ^ u64::from(self.step));
+                let config = &Config { far_sources, cores_stay_awake, cost_seed, ..config.clone() };
                 let (mut engine, kept) = match earlier.next().filter(|_| *origin != Origin::Built) {
                     None => (
                         CpuEngine::build(Arc::clone(network), seeds, owned, config, self.step).unwrap(),

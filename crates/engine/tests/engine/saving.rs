@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
-use ranvier_engine::{Config, CpuEngine, Engine, StateError};
+use ranvier_engine::{Config, CpuEngine, Engine, Instructions, SavedSynapses, StateError};
 use ranvier_model::{Network, NeuronId, NeuronStates, Step};
+use ranvier_wiring::{Listing, fixed_point_scale};
 use serde_json::{Value as Json, json};
 
 use crate::ensemble::{Member, Record, run_alone};
@@ -66,6 +67,58 @@ fn a_state_that_does_not_fit_is_refused() {
         let mut engine = engine(&network, slice::from_ref(&whole.neurons), 5);
         let loaded = engine.load(&states);
         assert_eq!(loaded.and_then(|()| engine.check_loaded()), Err(error));
+    }
+}
+
+#[test]
+fn a_state_with_a_column_that_nothing_loads_is_refused() {
+    let network = half_connected(false);
+    let states = run_alone(&network, 1, 200).states;
+    let supplement = states.iter().position(NeuronStates::is_supplement).unwrap();
+    for (piece, name) in [
+        (0, "projections.1.targets.0.pending_weights"),
+        (0, "projections.0.variables.pre"),
+        (0, "in_flight.values.V_m"),
+        (0, "w"),
+        (supplement, "projections.7.sources"),
+    ] {
+        let mut states = states.clone();
+        let mut spare = states[piece].columns[0].clone();
+        spare.name = name.into();
+        states[piece].columns.push(spare);
+        let loaded = engine(&network, slice::from_ref(&(0..131)), 200).load(&states);
+        assert_eq!(loaded, Err(StateError::SpareColumn { neuron: 0, column: name.into() }));
+    }
+}
+
+/// A reader of a live run may get the state of a later stage than the model that it has.
+#[test]
+fn saved_synapses_read_the_same_under_the_model_of_an_earlier_stage() {
+    let own = json!({"equations": "dw/dt = (c - w)/(90*ms) : 1; dc/dt = -c/(50*ms) : 1; dy/dt = (w - y)/(9*ms) : 1
+            da/dt = -a/(20*ms) : 1; db/dt = -b/(30*ms) : 1",
+        "on_pre": "a += jump; c -= rate*b", "on_post": "b += jump; c += rate*a",
+        "weights": {"min": -99, "max": 99}, "params": {"jump": 1, "rate": 1}});
+    let stage = |learning: bool, jump: f64, rate: f64| {
+        network(json!({"synapse_models": {"own": own},
+            "populations": [
+                {"name": "out", "size": 3, "model": "iaf_psc_exp", "params": {"I_e": 900}},
+                {"name": "in", "size": 4, "model": "poisson_source", "params": {"rate": 60}}],
+            "projections": [{"source": "in", "target": "out", "rule": "all_to_all", "weight": 9, "delay": 1,
+                "synapse_model": "own", "learning": learning, "params": {"jump": jump, "rate": rate}}]}))
+    };
+    let stages = [stage(true, 1.0, 1.0), stage(false, 2.0, 0.0)];
+    for [earlier, later] in [[&stages[0], &stages[1]], [&stages[1], &stages[0]]] {
+        let record =
+            run_alone(earlier, 1, 700).continued(later, 1, &[Member::sole(later, Config::default())], 1400);
+        for name in ["w", "c", "y", "a", "b"] {
+            let [seen, expected] = [earlier, later].map(|network| {
+                let scale = fixed_point_scale(network, &[0]).unwrap();
+                let listing = Listing::new(Instructions::Best.level(), network, 1, 0, 0..3, scale);
+                let variable = network.with_variable(&[0], name).unwrap()[0].1;
+                SavedSynapses::new(&listing, variable, 1400, &record.states, false).unwrap().by_target()
+            });
+            assert!(seen == expected && seen.iter().any(|it| it.weight != 0.0), "{name}");
+        }
     }
 }
 
