@@ -1,10 +1,16 @@
 """Which events of a `bernoulli_synapse` fail, when one stream is changed."""
 
+import tarfile
+from functools import partial
+from pathlib import Path
 from typing import Any
 
 import pytest
+from stored import says
 
 import ranvier as rv
+
+from .old_failures import failing
 
 
 def who_fires(rule: Any, allow_multapses: bool = True, **streams: int) -> list[int]:
@@ -22,27 +28,27 @@ def who_fires(rule: Any, allow_multapses: bool = True, **streams: int) -> list[i
     model.set("projections.0.stream", stream)
     if not allow_multapses:
         model.set("projections.0.allow_multapses", False)
-    return sorted(rv.run(model, duration=10, progress=False, threads=1).spikes().neurons.tolist())
-
-
-@pytest.mark.parametrize("rule", [rv.AllToAll(), rv.PairwiseBernoulli(0.8)])
-def test_failures_follow_only_their_own_stream(rule: Any) -> None:
-    first = who_fires(rule)
-    assert 25 < len(first) < 70
-    assert who_fires(rule, weight=2) == who_fires(rule, delay=2) == first != who_fires(rule, p_transmit=2)
+    return sorted(set(rv.run(model, duration=10, progress=False, threads=1).spikes().neurons.tolist()))
 
 
 @pytest.mark.parametrize("allow_multapses", [False, True])
-def test_only_under_a_rule_that_can_repeat_a_pair_do_failures_follow_the_weights_too(
-    allow_multapses: bool,
-) -> None:
-    """Such a draw is as valid as the first. A synapse fails with its probability, whatever it did there."""
-    rule = rv.FixedIndegree(1)
-    first, *others = (set(who_fires(rule, allow_multapses, weight=number)) - {0} for number in range(1, 12))
-    assert set(who_fires(rule, allow_multapses, delay=2)) - {0} == first
-    if allow_multapses:
-        # These are four standard deviations, of 1,000 synapses each.
-        assert sum(map(len, others)) == pytest.approx(500, abs=64)
-        assert sum(len(it ^ first) for it in others) == pytest.approx(500, abs=64)
-    else:
-        assert others == [first] * 10
+@pytest.mark.parametrize("rule", [rv.AllToAll(), rv.PairwiseBernoulli(0.8), rv.FixedIndegree(1), rv.FixedOutdegree(100)])
+def test_failures_follow_only_their_own_stream(rule: Any, allow_multapses: bool) -> None:
+    fired = partial(who_fires, rule, allow_multapses)
+    first = fired()
+    assert 25 < len(first) < 70
+    assert fired(weight=2) == fired(delay=2) == first != fired(p_transmit=2)
+
+
+def test_a_run_of_numerics_9_keeps_its_failures_when_it_is_computed_again_and_in_all_its_forks() -> None:
+    with tarfile.open(Path(__file__).with_name("old_failures.tar.gz")) as archive:
+        archive.extractall(filter="data")
+
+    def late_spikes(store: str, start_from: str | None = None) -> list[int]:
+        run = rv.run(failing(), store, 40, start_from=start_from, threads=1, progress=False)
+        return list(run.spikes("E", start=20).neurons)
+
+    expected = list(rv.open("old").spikes("E", start=20).neurons)
+    with says("numerics version 9"):
+        assert late_spikes("fork", "old@10") == expected
+    assert late_spikes("second", "fork@20") == expected != late_spikes("new")

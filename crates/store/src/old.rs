@@ -96,6 +96,11 @@ impl RunHeader {
         self.numerics <= 7 || self.parent.as_ref().is_some_and(|parent| parent.has_coarse_sums)
     }
 
+    /// See [`RunPast::has_old_failures`](ranvier_model::RunPast::has_old_failures).
+    pub fn has_old_failures(&self) -> bool {
+        self.numerics <= 9 || self.parent.as_ref().is_some_and(|parent| parent.has_old_failures)
+    }
+
     /// Its numerics version and whether it has coarse sums, which together decide the last bits of its weights.
     pub fn numerics_of_synapses(&self) -> (u32, bool) {
         (self.numerics, self.has_coarse_sums())

@@ -250,7 +250,8 @@ impl SynapseBuilder {
         let BlockProjection { common, weights, repeats, targets, .. } = &*wired;
         wired.scaling = (common.spec.is_scaled && *targets > 0 && !common.spec.is_ordered).then(|| {
             let (projection, weights) = (&network.projections[common.spec.projection], Arc::clone(weights));
-            Arc::new(Scaling::new(network, self.seeds, projection, block.start, weights, repeats.clone()))
+            let repeats = (repeats.clone(), common.spec.bands(false).shares.len() > 1);
+            Arc::new(Scaling::new(network, self.seeds, projection, block.start, weights, repeats))
         });
     }
 

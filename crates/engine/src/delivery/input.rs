@@ -276,6 +276,7 @@ impl Input {
                 Scaling::number_rows(&mut steps[..*len]);
             }
             let mut pass_on = |batch: &mut SynapseBatch| match &self.scaling {
+                Some(scaling) if scaling.counts_repeats() => scaled.gather(batch),
                 Some(scaling) => {
                     let (lines, steps) = scaling.scale(level, batch, scaled);
                     consume(Events::Lines(lines, steps))
@@ -298,6 +299,17 @@ impl Input {
                 }
                 Rows::Spatial(patch) => draw_near(patch, &scratch.rows, spatial, &mut pass_on),
                 Rows::Stored(rows) => rows.read(detail >= Detail::Events, scratch, &mut pass_on),
+            }
+            if let Some(scaling) = &self.scaling {
+                let wait_of = |row_step: Step, delay: Step| match self.zero_delays {
+                    _ if is_rest => self.lag.unwrap_or(0) + delay,
+                    ZeroDelays::All => 0,
+                    _ => step - row_step,
+                };
+                scaling.count_repeats(wait_of, &mut scratch.batch, scaled, |batch, scaled| {
+                    let (lines, steps) = scaling.scale(level, batch, scaled);
+                    consume(Events::Lines(lines, steps))
+                });
             }
         }
     }

@@ -36,13 +36,22 @@ struct Failures {
     /// It does if its random word is below this.
     threshold: u64,
     first_target: NeuronId,
-    /// What tells apart the synapses of one pair of neurons is the random bits of their entries. A list has none, and
-    /// here is how many such synapses come before each of its lines.
-    listed_repeats: Option<Arc<[u32]>>,
-    /// Those bits. There are none if the weights have a stream of their own, and a pair has only one synapse.
-    telling_bits: u32,
+    repeats: Repeats,
     /// Whether a source can fire several times in a step.
     spikes_may_repeat: bool,
+}
+
+/// What tells apart the synapses of one pair of neurons.
+enum Repeats {
+    /// A pair has only one.
+    None,
+    /// The random bits of their entries, which are those of their weights.
+    Entries,
+    /// For each line of a list, how many such synapses come before it.
+    Listed(Arc<[u32]>),
+    /// They are counted at each spike, since the weights have a stream of their own that must not reach the failures. That sorts
+    /// all events. Where drawn rows are cut into bands, only those of one delay come together, so they are counted `by_delay`.
+    Counted { by_delay: bool },
 }
 
 /// A thread's working space.
@@ -52,6 +61,8 @@ pub struct ScalingScratch {
     rows: Vec<ScaledRow>,
     /// How often each spike has been seen, where spikes may repeat.
     seen: BTreeMap<Spike, u32>,
+    /// The events whose repeats are to be counted: their rows and targets, their delays and their entries.
+    gathered: Vec<([u16; 2], u16, u32)>,
     weights: WeightScratch,
     counters: [Vec<u32>; 2],
     /// For each of the last events: the factor of its spike, its line and its step.
@@ -74,19 +85,25 @@ impl Scaling {
         !projection.slots.is_empty() || projection.p_transmit().is_some()
     }
 
-    /// For the block that begins with `first_target`.
+    /// For the block that begins with `first_target`. The projection `has_bands` if its drawn rows are cut by delay.
     pub fn new(
         network: &Network,
         Seeds { seed, trial }: Seeds,
         projection: &Projection,
         first_target: NeuronId,
         weights: Arc<Weights>,
-        listed_repeats: Option<Arc<[u32]>>,
+        (listed_repeats, has_bands): (Option<Arc<[u32]>>, bool),
     ) -> Self {
         let source = &network.populations[projection.source];
-        let goes_by_pair = projection.value_key(seed, "weight").is_some()
-            && !may_repeat_a_pair(projection)
-            && !network.past.has_coarse_sums;
+        let repeats = match listed_repeats {
+            Some(repeats) => Repeats::Listed(repeats),
+            None if projection.value_key(seed, "weight").is_none() || network.past.has_coarse_sums => {
+                Repeats::Entries
+            }
+            None if !may_repeat_a_pair(projection) => Repeats::None,
+            None if network.past.has_old_failures => Repeats::Entries,
+            None => Repeats::Counted { by_delay: has_bands },
+        };
         let failures = projection.p_transmit().map(|p| Failures {
             key: projection
                 .value_key(seed, "p_transmit")
@@ -94,8 +111,7 @@ impl Scaling {
                 .child(Purpose::Transmission, trial),
             threshold: (p * 2f64.powi(32)).round() as u64,
             first_target,
-            listed_repeats,
-            telling_bits: if goes_by_pair { 0 } else { !TARGET_MASK },
+            repeats,
             spikes_may_repeat: source.most_spikes_a_step() > 1,
         });
         Self { weights, slots: projection.slots.clone(), failures, first_source: source.neurons.start }
@@ -137,6 +153,39 @@ impl Scaling {
         steps.iter_mut().zip(0..).for_each(|(step, row)| *step = row << DELAY_BITS);
     }
 
+    /// Whether the synapses of those rows have to be [gathered](ScalingScratch::gather), and come back [counted](Self::count_repeats).
+    pub fn counts_repeats(&self) -> bool {
+        matches!(self.failures, Some(Failures { repeats: Repeats::Counted { .. }, .. }))
+    }
+
+    /// Hands the gathered synapses to `consume`, a `batch` at a time, each with a number that no other of its pair has.
+    /// `wait_of` gives the steps from a spike to the sums, from the step of its row and what a synapse has added to that.
+    pub fn count_repeats(
+        &self,
+        wait_of: impl Fn(Step, Step) -> Step,
+        batch: &mut SynapseBatch,
+        scratch: &mut ScalingScratch,
+        mut consume: impl FnMut(&SynapseBatch, &mut ScalingScratch),
+    ) {
+        let Some(Failures { repeats: Repeats::Counted { by_delay }, .. }) = self.failures else { return };
+        let (mut gathered, mut last, mut repeat) = (std::mem::take(&mut scratch.gathered), None, 0);
+        // Stored and drawn rows have their synapses in different orders.
+        gathered.sort_unstable();
+        for synapses in gathered.chunks(BATCH) {
+            for (at, &(pair @ [row, _], delay, entry)) in synapses.iter().enumerate() {
+                let band =
+                    if by_delay { wait_of(scratch.rows[usize::from(row)].step, delay.into()) } else { 0 };
+                repeat = if last.replace((pair, band)) == Some((pair, band)) { repeat + 1 } else { 0 };
+                (batch.entries[at], batch.steps[at], batch.numbers[at]) =
+                    (entry, u32::from(row) << DELAY_BITS | u32::from(delay), repeat ^ band << DELAY_BITS);
+            }
+            batch.len = synapses.len();
+            consume(batch, scratch);
+        }
+        gathered.clear();
+        (batch.len, scratch.gathered) = (0, gathered);
+    }
+
     /// Scales a `batch` of the synapses of those rows, and gives the lines of the events that get through.
     /// With each comes the step of its row plus its delay.
     pub fn scale<'a>(
@@ -169,6 +218,15 @@ impl Scaling {
             }
         }
         (&scaled[..kept], steps)
+    }
+}
+
+impl ScalingScratch {
+    /// Keeps the synapses of a `batch`, whose rows have been [numbered](Scaling::number_rows).
+    pub fn gather(&mut self, batch: &SynapseBatch) {
+        self.gathered.extend(batch.entries[..batch.len].iter().zip(&*batch.steps).map(|(&entry, &place)| {
+            ([place >> DELAY_BITS, entry & TARGET_MASK].map(|it| it as u16), place as u16, entry)
+        }));
     }
 }
 
@@ -206,15 +264,18 @@ impl Failures {
         rows: &[ScaledRow],
         [firsts, seconds]: &'a mut [Vec<u32>; 2],
     ) -> &'a [u32] {
-        let synapses = lines.iter().zip(&*batch.entries).zip(&*batch.steps);
+        let synapses = lines.iter().zip(batch.entries.iter().zip(&*batch.numbers)).zip(&*batch.steps);
         firsts.resize(BATCH, 0);
         seconds.resize(firsts.len(), 0);
-        for (((&line, &entry), &place), (first, second)) in synapses.zip(firsts.iter_mut().zip(&mut *seconds))
+        for (((&line, (&entry, &number)), &place), (first, second)) in
+            synapses.zip(firsts.iter_mut().zip(&mut *seconds))
         {
-            let which = self
-                .listed_repeats
-                .as_ref()
-                .map_or(entry & self.telling_bits, |repeats| repeats[entry as usize]);
+            let which = match &self.repeats {
+                Repeats::None => 0,
+                Repeats::Entries => entry & !TARGET_MASK,
+                Repeats::Listed(repeats) => repeats[entry as usize],
+                Repeats::Counted { .. } => number,
+            };
             let [a, b] = rows[(place >> DELAY_BITS) as usize].words;
             (*first, *second) = (a ^ which, b ^ (self.first_target + Weights::of_line(line).0));
         }

@@ -139,10 +139,47 @@ fn synapses_with_parameters_of_their_own_follow_them_on_any_ranks() {
     }
 }
 
+/// Rules that repeat pairs, with a stream for the weights. The first three have bands of delays where they are drawn.
+fn repeating_wirings() -> [Json; 6] {
+    let delay = |min: f64, max: f64| json!({"uniform": {"min": min, "max": max}});
+    let (dense, sparse) = (json!({"fixed_indegree": 3000}), json!({"fixed_indegree": 200}));
+    [
+        json!({"rule": dense, "delay": delay(0.1, 0.5), "stream": {"weight": 1}}),
+        json!({"rule": dense, "delay": delay(0.0, 0.4), "stream": {"weight": 1}}),
+        json!({"rule": dense, "delay": {"lognormal": {"mean": -1, "std": 0.8, "min": 0.1, "max": 5}}, "stream": {"weight": 1}}),
+        json!({"rule": sparse, "delay": delay(0.0, 2.0), "stream": {"weight": 1, "delay": 1}}),
+        json!({"rule": sparse, "stream": {"weight": 1}}),
+        json!({"rule": {"fixed_outdegree": 300}, "delay": delay(0.1, 3.0), "stream": {"weight": 1}}),
+    ]
+}
+
+#[test]
+fn the_failures_of_repeated_pairs_follow_neither_the_stream_of_the_weights_nor_the_layout() {
+    let mut runner = TestRunner::deterministic();
+    for wiring in repeating_wirings() {
+        let mut keys =
+            with(json!({"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.3}}), wiring);
+        let first = run_alone(&metered(keys.clone()), 1, STEPS);
+        keys["stream"]["weight"] = json!(2);
+        assert!(run_alone(&metered(keys.clone()), 1, STEPS).samples == first.samples, "{keys}");
+
+        // Now it matters which of a pair's synapses fails, and the targets take their input a step late.
+        let wire = with(
+            json!({"source": "A", "target": "B", "delay": 1, "weight": {"uniform": {"min": 0.1, "max": 1}}}),
+            keys,
+        );
+        let targets = json!({"name": "B", "size": TARGETS, "model": "iaf_psc_exp"});
+        let network = network(json!({"populations": [sources(), targets], "projections": [wire]}));
+        assert_same_in_any_way(&network, &run_alone(&network, 1, STEPS), &mut runner);
+    }
+}
+
 #[test]
 fn synapses_fail_independently_and_alike_in_any_way_of_delivering_them() {
     let (folder, mut runner) = (tempfile::tempdir().unwrap(), TestRunner::deterministic());
-    for mut wiring in wirings(folder.path()) {
+    // A meter shows no input with a delay of 0.
+    let repeating = repeating_wirings().into_iter().filter(|it| it["delay"]["uniform"]["min"] != 0.0);
+    for mut wiring in wirings(folder.path()).into_iter().chain(repeating) {
         wiring["weight"] = json!(1);
         let model = json!({"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.3}});
         let network = metered(with(model, wiring.clone()));

@@ -58,6 +58,8 @@ pub struct RunPast {
     /// Whether it goes back to numerics 7 or earlier, whose sums did not heed the light weights of a list. Its failures go by
     /// the stream of the weights too.
     pub has_coarse_sums: bool,
+    /// Whether it goes back to numerics 9 or earlier. Under a rule that can repeat a pair, its failures go by the stream of the weights.
+    pub has_old_failures: bool,
     /// Whether the run itself has numerics 8 or earlier. There a list's weights followed from the assignments of the present
     /// model alone, and setting them did not make the sums finer. Such a run is only listed and computed again.
     pub has_old_lists: bool,

@@ -20,6 +20,7 @@ impl ParentRun {
             numerics: Some(log.header().numerics),
             past_rates: store.past_rates(log, state.end).await?,
             has_coarse_sums: log.header().has_coarse_sums(),
+            has_old_failures: log.header().has_old_failures(),
             frozen: store.frozen_in_old_state(log, state.end).await?,
             state,
         })

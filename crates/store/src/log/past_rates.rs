@@ -39,6 +39,7 @@ impl Store {
         Ok(RunPast {
             sources: sources.collect(),
             has_coarse_sums: log.header().has_coarse_sums(),
+            has_old_failures: log.header().has_old_failures(),
             has_old_lists: log.header().numerics <= 8,
             frozen_in_old_parent: log.header().parent.as_ref().and_then(|it| it.frozen.clone()),
         })

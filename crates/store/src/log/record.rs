@@ -196,6 +196,9 @@ pub struct ParentRun {
     /// Whether it [has coarse sums](RunHeader::has_coarse_sums), which the fork keeps.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_coarse_sums: bool,
+    /// The same for its [failures](RunHeader::has_old_failures).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_old_failures: bool,
     /// The numbers of its projections that did not learn, [if its state does not say that](crate::Store::frozen_in_old_state).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub frozen: Option<Vec<usize>>,
