@@ -1,15 +1,12 @@
 //! What a spike does to the neuron that it reaches.
 
-use super::scope::Scope;
+use super::scope::{Scope, UNDELAYED};
 use super::{Statements, item_name};
 use crate::definition::Definition;
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::Slot;
 use crate::syntax;
-
-/// The condition that holds in a receptor for spikes with a delay of 0.
-pub const UNDELAYED: &str = "undelayed";
 
 pub struct ReceptorCode {
     pub name: String,

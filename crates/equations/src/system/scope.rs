@@ -14,6 +14,8 @@ use crate::syntax::{self, Equation, EquationKind, Expression, ExpressionKind, Na
 
 /// Names that a model cannot give another meaning. It may do that with `e`, `pi`, `inf`, `i`, `N` and the units.
 const RESERVED: [&str; 8] = ["t", "dt", "xi", "weight", "I_stim", "not_refractory", "True", "False"];
+/// The condition that holds in a receptor for spikes with a delay of 0, unless the model has such a name itself.
+pub const UNDELAYED: &str = "undelayed";
 const MOST_ITEMS: usize = 127;
 const MOST_VARIABLES: usize = 256;
 /// Expressions are lowered by recursion, through the subexpressions that they use. This bounds the stack.

@@ -2,13 +2,12 @@
 
 use std::f64::consts::{E, PI};
 
-use super::{RESERVED, Scope, TargetSum};
+use super::{RESERVED, Scope, TargetSum, UNDELAYED};
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
 use crate::machine::Slot;
 use crate::syntax::Name;
 use crate::system::functions::{self, TypedNode};
-use crate::system::receptors::UNDELAYED;
 use crate::system::rounding;
 use crate::units::{self, Quantity};
 
