@@ -6,7 +6,7 @@
 
 **Cause.** The synapses of one pair are told apart by the random bits of their entries, which are those of their weights.
 
-**Fix.** If the weights have a stream, the pair decides. Where a rule can repeat a pair, the events of a batch of spikes are sorted, and those of one pair and spike are numbered by delay and weight.
+**Fix.** If the weights have a stream, the pair decides. Where a rule can repeat a pair, the events of a few spikes are gathered, and those of one pair and spike are numbered by delay and weight.
 Drawn rows that are cut into bands bring only one delay at a time, so there the delay is a part of the number. A projection with a stream for its delays has no bands, and so no failure of a single synapse follows either stream.
 Runs that go back to an earlier numerics keep their draws, also in forks of forks.
 
@@ -23,4 +23,4 @@ Counting had first been given up, since the bands seemed to make it follow the s
 
 **Test.** `tests/package/test_failure_streams.py`, and `the_failures_of_repeated_pairs_follow_neither_the_stream_of_the_weights_nor_the_layout`.
 
-**Cost.** COST
+**Cost.** Only for such a projection: 10⁸ events took 4.4 s of a busy core, and 0.8 s before. Sorting all events took 7.4 s, so two sets of bits first find the repeated pairs.

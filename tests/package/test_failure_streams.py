@@ -32,7 +32,9 @@ def who_fires(rule: Any, allow_multapses: bool = True, **streams: int) -> list[i
 
 
 @pytest.mark.parametrize("allow_multapses", [False, True])
-@pytest.mark.parametrize("rule", [rv.AllToAll(), rv.PairwiseBernoulli(0.8), rv.FixedIndegree(1), rv.FixedOutdegree(100)])
+@pytest.mark.parametrize(
+    "rule", [rv.AllToAll(), rv.PairwiseBernoulli(0.8), rv.FixedIndegree(1), rv.FixedOutdegree(100)]
+)
 def test_failures_follow_only_their_own_stream(rule: Any, allow_multapses: bool) -> None:
     fired = partial(who_fires, rule, allow_multapses)
     first = fired()

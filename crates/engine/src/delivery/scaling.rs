@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fearless_simd::Level;
+use fixedbitset::FixedBitSet;
 use ranvier_model::{Degree, Network, NeuronId, Projection, Rule, Seeds, Spike, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{self as simd, LANES, dispatch};
@@ -17,10 +18,14 @@ use super::history::SpikeHistory;
 use super::positions::SourcePositions;
 use super::spike_ring::Spikes;
 use super::weights::{Entries, WeightScratch, Weights};
+use crate::sums::SEGMENT;
 
 /// An event has to say which row it is of. So a row's delays count from its place in the batch, shifted by so many bits.
 const DELAY_BITS: u32 = 16;
 const _: () = assert!(ranvier_model::MAX_DELAY_STEPS + 1 < 1 << DELAY_BITS);
+
+/// Repeats are counted in at most so many rows at a time, which bounds the memory for that.
+const COUNTED_ROWS: usize = 16;
 
 /// What is done to the weights of one projection onto one block.
 pub struct Scaling {
@@ -49,8 +54,8 @@ enum Repeats {
     Entries,
     /// For each line of a list, how many such synapses come before it.
     Listed(Arc<[u32]>),
-    /// They are counted at each spike, since the weights have a stream of their own that must not reach the failures. That sorts
-    /// all events. Where drawn rows are cut into bands, only those of one delay come together, so they are counted `by_delay`.
+    /// They are counted at each spike, since the weights have a stream of their own that must not reach the failures.
+    /// Where drawn rows are cut into bands, only those of one delay come together, so they are counted `by_delay`.
     Counted { by_delay: bool },
 }
 
@@ -61,8 +66,9 @@ pub struct ScalingScratch {
     rows: Vec<ScaledRow>,
     /// How often each spike has been seen, where spikes may repeat.
     seen: BTreeMap<Spike, u32>,
-    /// The events whose repeats are to be counted: their rows and targets, their delays and their entries.
-    gathered: Vec<([u16; 2], u16, u32)>,
+    /// The synapses whose repeats are to be counted. By row and target, whether any of them is there, and whether several are.
+    gathered: Vec<Gathered>,
+    pairs: [FixedBitSet; 2],
     weights: WeightScratch,
     counters: [Vec<u32>; 2],
     /// For each of the last events: the factor of its spike, its line and its step.
@@ -70,6 +76,9 @@ pub struct ScalingScratch {
     scaled: Vec<i64>,
     steps: Vec<Step>,
 }
+
+/// A synapse's row and target, its delay and its entry.
+type Gathered = ([u16; 2], u16, u32);
 
 struct ScaledRow {
     /// From which its delays count.
@@ -129,7 +138,8 @@ impl Scaling {
     ) {
         scratch.rows.clear();
         let (payloads, mut source, mut step) = (history.payloads.read(), [0], [0]);
-        while scratch.rows.len() < BATCH && spikes.read(&mut source, &mut step) > 0 {
+        let most = if self.counts_repeats() { COUNTED_ROWS } else { BATCH };
+        while scratch.rows.len() < most && spikes.read(&mut source, &mut step) > 0 {
             let neuron = self.first_source + source[0];
             if sources.translate(&mut source, &mut step) == 0 {
                 continue;
@@ -170,7 +180,7 @@ impl Scaling {
         let Some(Failures { repeats: Repeats::Counted { by_delay }, .. }) = self.failures else { return };
         let (mut gathered, mut last, mut repeat) = (std::mem::take(&mut scratch.gathered), None, 0);
         // Stored and drawn rows have their synapses in different orders.
-        gathered.sort_unstable();
+        scratch.sort_repeats(&mut gathered);
         for synapses in gathered.chunks(BATCH) {
             for (at, &(pair @ [row, _], delay, entry)) in synapses.iter().enumerate() {
                 let band =
@@ -222,6 +232,26 @@ impl Scaling {
 }
 
 impl ScalingScratch {
+    /// Moves those of the `gathered` synapses whose pair has several to the front, and sorts them. Most pairs have only one.
+    fn sort_repeats(&mut self, gathered: &mut [Gathered]) {
+        let bit_of = |([row, target], ..): Gathered| usize::from(row) * SEGMENT + usize::from(target);
+        let [seen, repeated] = &mut self.pairs;
+        [&mut *seen, &mut *repeated].into_iter().for_each(|it| it.grow(COUNTED_ROWS * SEGMENT));
+        for bit in gathered.iter().copied().map(bit_of) {
+            if seen.put(bit) {
+                repeated.insert(bit);
+            }
+        }
+        let mut len = 0;
+        for at in 0..gathered.len() {
+            gathered.swap(len, at);
+            len += usize::from(repeated.contains(bit_of(gathered[len])));
+        }
+        gathered[..len].sort_unstable();
+        let used = ..self.rows.len() * SEGMENT;
+        [seen, repeated].into_iter().for_each(|it| it.remove_range(used));
+    }
+
     /// Keeps the synapses of a `batch`, whose rows have been [numbered](Scaling::number_rows).
     pub fn gather(&mut self, batch: &SynapseBatch) {
         self.gathered.extend(batch.entries[..batch.len].iter().zip(&*batch.steps).map(|(&entry, &place)| {
