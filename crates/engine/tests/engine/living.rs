@@ -290,6 +290,23 @@ fn an_invalid_value_is_a_fault_of_the_engine_that_takes_it_over() {
     assert_eq!((seen.step, seen.to_string()), (21, expected.to_string()));
 }
 
+#[test]
+fn an_engine_that_has_recorded_weights_at_spikes_goes_on_to_a_network_that_records_less() {
+    let recording = |record: Json| {
+        network(json!({
+            "populations": [{"name": "E", "size": 3, "model": "iaf_psc_exp", "params": {"I_e": 900}}],
+            "projections": [{"source": "E", "target": "E", "rule": "all_to_all", "weight": 5, "delay": 1,
+                "synapse_model": "stdp_synapse", "record": record}],
+        }))
+    };
+    let (more, less) = (recording(json!({"weights": {}, "at_spikes": {}})), recording(json!({})));
+    let first = run_alone(&more, 1, 300);
+    assert!(!first.other_samples.is_empty());
+    let kept = [Member { origin: Origin::RolledBack, ..Member::sole(&less, Config::default()) }];
+    let again = Record { engines: first.engines, ..Record::default() }.continued(&less, 1, &kept, 300);
+    again.assert_same(&run_alone(&less, 1, 300), "on the kept engine");
+}
+
 /// Each rule has `x` become NaN, at an event or between two. A later event may replace that NaN.
 #[test]
 fn an_invalid_value_gets_past_no_move_whoever_holds_it() {

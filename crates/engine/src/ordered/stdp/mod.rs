@@ -430,11 +430,13 @@ impl OrderedInput for StdpInput {
     }
 
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {
-        let probes = self.projections.iter_mut().flat_map(|projection| &mut projection.probes);
-        let filled = probes.filter(|probe| !probe.samples.is_empty());
-        filled.for_each(|probe| samples[probe.number].append(&mut std::mem::take(&mut probe.samples)));
-        for probe in self.projections.iter_mut().flat_map(|projection| &mut projection.spike_probe) {
-            samples[probe.number].append(&mut std::mem::take(&mut probe.samples));
+        for PlasticProjection { probes, spike_probe, .. } in self.projections.iter_mut().map(Box::as_mut) {
+            let all = probes.iter_mut().map(|it| (it.number, &mut it.samples));
+            let all = all.chain(spike_probe.iter_mut().map(|it| (it.number, &mut it.samples)));
+            // After a restart the probes may be those of an earlier network, whose samples have all been taken.
+            for (number, own) in all.filter(|it| !it.1.is_empty()) {
+                samples[number].append(&mut std::mem::take(own));
+            }
         }
     }
 
