@@ -22,6 +22,13 @@ struct Load {
 }
 
 impl CpuEngine {
+    /// The next step after which a periodic pass changes any gap junctions.
+    pub(super) fn next_pass_over_junctions(&self) -> Step {
+        let junctions = self.network.projections.iter().filter(|it| it.is_gap_junction());
+        let periods = junctions.filter_map(Projection::stdp).flat_map(|it| &it.periods);
+        periods.map(|period| period.next(self.step + 1)).min().unwrap_or(Step::MAX)
+    }
+
     /// Checks the library's gap junctions as the next step will find them, and reports the neuron that needs the shortest step.
     pub(super) fn check_junctions(&self) -> Result<(), NeuronFault> {
         let (network, now, shared) = (&*self.network, self.step, self.scheduler.read());

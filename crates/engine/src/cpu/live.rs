@@ -29,13 +29,16 @@ impl CpuEngine {
             network.forget_before(self.step);
             self.next_forgetting = self.step.saturating_add(FORGETTING_STEPS);
         }
-        self.has_unchecked_junctions |= match change {
+        let moves_junctions = match change {
             Change::Weights(assignments) => {
                 assignments.iter().any(|it| network.projections[it.0].is_gap_junction())
             }
             Change::Values { parameters, .. } => parameters.iter().any(|it| it.0 == "C_m"),
             _ => false,
         };
+        if moves_junctions {
+            self.next_junction_check = self.step;
+        }
         let (population, part) = match change {
             Change::Weights(assignments) => return self.assign_weights(assignments),
             // New programs are for all neurons.

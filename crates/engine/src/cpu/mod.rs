@@ -74,8 +74,8 @@ pub struct CpuEngine {
     work: Work,
     samples: Vec<Vec<Sample>>,
     payloads: Vec<Payload>,
-    /// Whether its gap junctions or its neurons' capacitances may have changed since it last checked them.
-    has_unchecked_junctions: bool,
+    /// The step after which its gap junctions or its neurons' capacitances may first differ from those that it has last checked.
+    next_junction_check: Step,
     /// Whether its caller has shown that it has the memory for a copy of all state, by asking for it in one call.
     has_room_for_copy: bool,
 }
@@ -112,7 +112,7 @@ impl CpuEngine {
             work,
             samples,
             payloads,
-            has_unchecked_junctions: true,
+            next_junction_check: step,
             has_room_for_copy: false,
         };
         engine.restart(network, seeds, owned, config, step, false)?;
@@ -200,7 +200,8 @@ impl CpuEngine {
     /// Takes the steps through `until` or the next meeting, whichever is first.
     fn take_steps(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         let (now, shared) = (self.step, self.scheduler.read());
-        let next_duty = self.next_assignment.min(self.builder.traces.next_sweep(now));
+        let next_duty =
+            self.next_assignment.min(self.next_junction_check).min(self.builder.traces.next_sweep(now));
         let longest = if self.builder.values.is_empty() { LONGEST_ADVANCE } else { VALUE_STEPS_AHEAD };
         self.meeting = until
             .max(self.allowed)
@@ -265,7 +266,7 @@ impl Engine for CpuEngine {
         self.gather_samples();
         self.samples = vec![Vec::new(); network.sample_names().count() + network.signal_kinds().len()];
         self.payloads.clear();
-        (self.has_room_for_copy, self.has_unchecked_junctions) = (false, true);
+        (self.has_room_for_copy, self.next_junction_check) = (false, step);
         [self.step, self.allowed, self.meeting, self.start, self.next_forgetting] = [step; 5];
         self.take_work();
 
@@ -357,7 +358,8 @@ impl Engine for CpuEngine {
         self.scheduler.is_called.store(true, Relaxed);
         while self.step < until {
             if self.step == self.meeting {
-                if std::mem::take(&mut self.has_unchecked_junctions) {
+                if self.step >= self.next_junction_check {
+                    self.next_junction_check = self.next_pass_over_junctions();
                     self.check_junctions()?;
                 }
                 self.set_out = (self.step, Instant::now());
@@ -378,7 +380,7 @@ impl Engine for CpuEngine {
             }
             self.adapt(steps, began.elapsed());
             if self.step == self.next_assignment {
-                self.has_unchecked_junctions = true;
+                self.next_junction_check = self.step;
                 self.rebuild(Keep::EventsInFlight).expect("a list with assignments has been read already");
             }
         }

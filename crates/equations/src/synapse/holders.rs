@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::SynapseDefinition;
 use super::lowering::{Holder, Lowering};
+use super::{OF_SOURCE, OF_TARGET, SynapseDefinition};
 use crate::definition::Usage;
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
@@ -50,10 +50,7 @@ impl<'a> Dependencies<'a> {
         fixed_names: &[String],
         takes_steps: bool,
     ) -> Result<Self> {
-        let named = BTreeMap::from_iter(equations.iter().filter_map(|it| match &it.kind {
-            EquationKind::Subexpression(value) => Some((it.name.name, value)),
-            _ => None,
-        }));
+        let named = named_expressions(equations);
         let number_of = |name: &str| variables.iter().position(|it| it == name);
         let mut uses = Vec::from_iter(variables.iter().map(|_| Uses::default()));
         for equation in equations {
@@ -77,21 +74,7 @@ impl<'a> Dependencies<'a> {
                 }
             }
         }
-        let mut in_passes = Names::new();
-        for equation in equations {
-            if let EquationKind::Differential(value) | EquationKind::Subexpression(value) = &equation.kind
-                && (equation.flags.summed || equation.flags.clock_driven && takes_steps)
-            {
-                in_passes.insert(equation.name.name);
-                add_names(value, &named, &mut in_passes);
-            }
-        }
-        for (field, text) in definition.pass_statements() {
-            for statement in syntax::statements(TextLocation::field(field, text))? {
-                in_passes.insert(statement.target.name);
-                add_names(&statement.value, &named, &mut in_passes);
-            }
-        }
+        let in_passes = names_in_passes(definition, equations, takes_steps)?;
         let is_changeable = |name: &&str| {
             // An item of a list, such as `g[k]`, may be written `g_1`.
             let is_list_or_item = |declared: &str| match declared.split_once('[') {
@@ -178,6 +161,65 @@ impl<'a> Dependencies<'a> {
     fn reads_changeable(&self, nth: usize) -> bool {
         !self.uses[nth].in_statements.is_disjoint(&self.changeable)
     }
+}
+
+/// The parameters of the two neurons that the `equations` of a `definition` mention only for its passes. A pass has no past, so those
+/// may change as any parameter of a neuron does. If it `takes_steps`, its clock-driven equations belong to a pass.
+pub fn neuron_names_of_passes<'a>(
+    definition: &'a SynapseDefinition,
+    equations: &[Equation<'a>],
+    takes_steps: bool,
+) -> Result<Names<'a>> {
+    let (named, mut lasting) = (named_expressions(equations), Names::new());
+    let mut names = names_in_passes(definition, equations, takes_steps)?;
+    for equation in equations.iter().filter(|it| !(it.flags.clock_driven && takes_steps)) {
+        if let EquationKind::Differential(slope) = &equation.kind {
+            add_names(slope, &named, &mut lasting);
+        }
+    }
+    for text in [&definition.post_update, &definition.post_delays] {
+        let statements = syntax::statements(TextLocation::field("post_update", text))?;
+        statements.iter().for_each(|it| add_names(&it.value, &named, &mut lasting));
+    }
+    for text in definition.bounds.iter().chain([&definition.post_event]) {
+        syntax::expression(TextLocation::field("weights", text))?
+            .iter()
+            .for_each(|it| add_names(it, &named, &mut lasting));
+    }
+    names
+        .retain(|name| [OF_SOURCE, OF_TARGET].iter().any(|it| name.ends_with(it)) && !lasting.contains(name));
+    Ok(names)
+}
+
+fn named_expressions<'a, 'b>(equations: &'b [Equation<'a>]) -> BTreeMap<&'a str, &'b Expression<'a>> {
+    BTreeMap::from_iter(equations.iter().filter_map(|it| match &it.kind {
+        EquationKind::Subexpression(value) => Some((it.name.name, value)),
+        _ => None,
+    }))
+}
+
+/// All that a pass of a `definition` reads or sets.
+fn names_in_passes<'a>(
+    definition: &'a SynapseDefinition,
+    equations: &[Equation<'a>],
+    takes_steps: bool,
+) -> Result<Names<'a>> {
+    let (named, mut in_passes) = (named_expressions(equations), Names::new());
+    for equation in equations {
+        if let EquationKind::Differential(value) | EquationKind::Subexpression(value) = &equation.kind
+            && (equation.flags.summed || equation.flags.clock_driven && takes_steps)
+        {
+            in_passes.insert(equation.name.name);
+            add_names(value, &named, &mut in_passes);
+        }
+    }
+    for (field, text) in definition.pass_statements() {
+        for statement in syntax::statements(TextLocation::field(field, text))? {
+            in_passes.insert(statement.target.name);
+            add_names(&statement.value, &named, &mut in_passes);
+        }
+    }
+    Ok(in_passes)
 }
 
 /// When the synapses of a projection take the events of their targets.

@@ -101,7 +101,8 @@ pub struct CompiledSynapse {
     pub summed: Vec<SummedVariable>,
     /// What the parameters must meet.
     pub requirements: Vec<Requirement>,
-    /// The names that decide what a saved state means: all but those that only statements and requirements mention.
+    /// The names that decide what a saved state means: all but those that only statements and requirements mention, and the
+    /// neurons' parameters that only passes read.
     pub fixed_names: Vec<String>,
     /// For synapses that hold all their variables.
     pub events: EventRoutines,
@@ -296,8 +297,10 @@ impl SynapseDefinition {
         let events = self.event_routines(&mut model, &mut added_to)?;
         let fixed =
             ["equations", "weights", "post_update", "post_event", "post_delays"].map(DefinitionPart::Field);
+        let of_passes = holders::neuron_names_of_passes(self, &equations, model.passes.step.is_some())?;
         let names = self.names()?.into_iter().filter(|(place, name)| {
             fixed.contains(&place.part)
+                && !of_passes.contains(name)
                 && !(place.part == DefinitionPart::Field("post_update") && name.ends_with(OF_TARGET))
         });
         let fixed_names = Vec::from_iter(names.map(|(_, name)| name.to_owned()));
