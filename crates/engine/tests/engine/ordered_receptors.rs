@@ -60,6 +60,25 @@ fn weights_of_any_size_arrive_to_the_bit_by_their_time_and_their_source() {
 }
 
 #[test]
+fn spikes_that_are_only_counted_keep_the_order_of_the_receptors() {
+    let ends = |receptor: &str, synapse_model: &str, indegree: u32| {
+        json!({"receptor": receptor, "synapse_model": synapse_model, "rule": {"fixed_indegree": indegree},
+            "weight": 1, "delay": 1})
+    };
+    let kinds = [("a", "static_synapse", 9), ("b", "plain", 2), ("c", "static_synapse", 9)];
+    let [quick, slow] = ["1", "weight"].map(|one| {
+        let mut model = model(&kinds.map(|(receptor, synapses, indegree)| ends(receptor, synapses, indegree)));
+        let own = &mut model["neuron_models"]["own"];
+        // A receptor that does not read its weight takes its first spike within the silent step.
+        own["receptors"] = json!({"a": format!("x = 0.7*x + {one}"), "b": "x = 3*x - weight", "c": format!("x = {one} - 0.9*x")});
+        own["ordered_receptors"] = json!(["a", "b", "c"]);
+        run_alone(&network(model), 1, STEPS).samples
+    });
+    assert!(quick.iter().filter(|it| it.value.abs() > 2.0).count() > 1000);
+    assert!(quick == slow);
+}
+
+#[test]
 fn a_static_synapse_can_bring_only_the_weight_1() {
     let check = |weight: f64| {
         let keys =

@@ -149,7 +149,12 @@ pub fn programs(
         // Nothing is repeated, so the whole step is one program.
         solved(graph, system, &odes, method)?
     } else {
-        begin = solved(graph, system, &odes, method)?.assignments();
+        let mut neuron = solved(graph, system, &odes, method)?.at_end_of_step();
+        // Few neurons get two spikes at a receptor in one step. All others can then take the silent step.
+        let is_ordered = system.receptors.iter().any(|receptor| receptor.is_ordered);
+        let left = if is_ordered { neuron.take_some_input(false, true) } else { Vec::new() };
+        begin = neuron.assignments();
+        begin.extend((0..).map(Slot::Weight).zip(left));
         SymbolicNeuron::new(graph, system)
     }
     .at_end_of_step();
@@ -207,11 +212,12 @@ fn arrivals_one_by_one(
     begin: &mut SlotUpdates,
 ) -> SlotUpdates {
     let weights = Vec::from_iter((0..system.receptors.len()).map(Slot::Weight));
-    let all = Vec::from_iter(weights.iter().map(|&slot| graph.slot(slot)));
+    let after_begin = |&slot: &Slot| begin.iter().find(|it| it.0 == slot).map_or(graph.slot(slot), |it| it.1);
+    let all = Vec::from_iter(weights.iter().map(after_begin));
     begin.push((Slot::SpikesWaiting, any_nonzero(graph, &all)));
     let neuron = SymbolicNeuron::new(graph, system);
     let mut neuron = if is_early { neuron } else { neuron.at_end_of_step() };
-    let left = neuron.take_some_input(is_early);
+    let left = neuron.take_some_input(is_early, false);
     let mut arrival = neuron.assignments();
     arrival.push((Slot::SpikesWaiting, any_nonzero(graph, &left)));
     arrival.extend(weights.into_iter().zip(left));

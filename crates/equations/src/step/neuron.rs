@@ -104,7 +104,10 @@ impl<'a> SymbolicNeuron<'a> {
 
     /// Takes one spike at a receptor that needs them one by one, and the whole sum at another. A receptor waits until
     /// those before it are done. Gives what is left of each [`Slot::Weight`].
-    pub fn take_some_input(&mut self, is_early: bool) -> Vec<Id> {
+    ///
+    /// The engine draws the numbers of a spike, and looks up its weight, only between such rounds. So a receptor that needs those
+    /// waits too, if this `is_ahead` of them.
+    pub fn take_some_input(&mut self, is_early: bool, is_ahead: bool) -> Vec<Id> {
         let (mut left, mut is_its_turn) = (Vec::new(), self.graph.constant(1.0));
         for (nth, receptor) in self.system.receptors.iter().enumerate() {
             let sum = self.graph.slot(Slot::Weight(nth));
@@ -127,7 +130,10 @@ impl<'a> SymbolicNeuron<'a> {
                     self.graph.multiply(others, weight)
                 };
             }
-            let (before, acts) = (self.values.clone(), self.graph.multiply(is_its_turn, sum));
+            let is_of_spike = |slot| matches!(slot, Slot::SpikeWeight(_) | Slot::SpikeUniform(_));
+            let waits = is_ahead && statements.iter().any(|it| self.graph.reads(it.1, is_of_spike));
+            let acts = if waits { self.graph.constant(0.0) } else { self.graph.multiply(is_its_turn, sum) };
+            let before = self.values.clone();
             self.run(&statements);
             self.undo_unless(acts, before);
             let rest = self.graph.select(acts, rest, sum);
