@@ -94,7 +94,7 @@ class ExactScript(Writer):
             ] * 2
         self.add(*self.pick(*endings))
         if "drawn_pairs" in str(self):
-            self.add("seen.append(drawn_cells.sent[:].sum() == drawn_cells.got[:].sum() > 0)")
+            self.add("seen.append(np.all(np.roll(drawn_cells.sent[:], 1) == drawn_cells.got[:]))")
 
     def drawn(self) -> None:
         """Add random synapses and noise. Brian draws others, so only what holds for any draws is compared."""
