@@ -33,6 +33,8 @@ LEARNING = [
     ("w : U\nlast : second", "v += w*int(t - last > 2*ms); last = t", None),
     ("w : U", "v += w; g -= w; w += Q*table(t, j % 4)", None),
     ("w : U", "g += w*delay/ms; w += Q", None),
+    ("w : U", "w += Q", "v += w/8"),
+    ("w : U", "w += Q; g_pre += w; count += 2", None),
     ("w : U", {"learn": "w += Q", "shunt": "g *= 0.5", "transmit": "g += w"}, None),
     ("w : U", {"a": "v += w", "b": "w = clip(w + Q, -9*Q, 9*Q)", "c": "g += w"}, None),
 ]

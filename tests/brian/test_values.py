@@ -26,6 +26,9 @@ G = NeuronGroup(10, "v : 1\\ng : 1", threshold="v >= 1", reset="v = 0"); M = Spi
         "S = Synapses(P, G, 'w : 1', on_pre='g += w; w = 1e9*w + 1e-20'); S.connect()",
         "S = Synapses(P, G, 'w : 1\\nz : 1', on_pre='g += w*z; z *= 2'); S.connect(); "
         "S.w, S.z = 'i', '1e30*j'",
+        "S = Synapses(P, G, 'w : 1', on_pre='v += w', on_post='w *= 0.9; g += w', delay=dict(post=0.2*ms)); "
+        "S.connect(i=np.random.randint(0, 10, 90), j=np.arange(90) % 10); S.w = 'rand()/3'; "
+        "S.pre.delay = '(i % 2)*ms'",
         "S = Synapses(P, G, 'w : boolean', on_pre='g -= w'); S.connect(); S.w = 'i > j'",
         "G.run_regularly('g -= 7.3', when='resets'); S = Synapses(P, G, on_pre='g += 7.1'); S.connect()",
         "G.g = 'i*1e30'; T = TimedArray([1e40, 1], ms); G.run_regularly('g += T(t)')",
@@ -36,7 +39,7 @@ G = NeuronGroup(10, "v : 1\\ng : 1", threshold="v >= 1", reset="v = 0"); M = Spi
     ids=[
         *("ten spikes of 0.1", "a weight at the threshold", "ten that learn", "weights far apart"),
         *("several synapses between two neurons", "a weight that explodes", "huge variables of synapses"),
-        *("a boolean", "a later subtraction", "huge variables"),
+        *("slow synapses", "a boolean", "a later subtraction", "huge variables"),
         *("set by an operation", "a decay", "a decay in synapses"),
     ],
 )

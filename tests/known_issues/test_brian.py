@@ -23,17 +23,6 @@ def spike_times(script: str) -> list[str]:
     ).stdout.splitlines()
 
 
-@fails_with("post_delay_ms", 0.2, control=0)
-def test_what_slow_synapses_add_in_one_step_is_rounded_as_in_brian(post_delay_ms: float) -> None:
-    brians, ours = spike_times(f"""
-        P = SpikeGeneratorGroup(2, [0, 1], [0, 0]*ms)
-        G = NeuronGroup(1, "v : 1", threshold="v > 0.6", reset="v = 0"); G.v = 0.1
-        S = Synapses(P, G, "w : 1", on_pre="v += w", on_post="w *= 2", delay=dict(post={post_delay_ms}*ms))
-        S.connect(); S.w = [0.2, 0.3]
-        M = SpikeMonitor(G); run(1*ms)""")
-    require(ours == brians, ours)
-
-
 @fails_with("times_ms", [0.04, 0.02, 0], control=[0, 0, 0])
 def test_a_generators_spikes_of_one_step_are_added_in_the_order_of_their_times(times_ms: list[float]) -> None:
     brians, ours = spike_times(f"""

@@ -221,6 +221,9 @@ def _accesses(task: Task, written: set[Any], prompt: set[str]) -> Iterator[_Acce
             yield from _in_neurons(task, 1, Stage.RECEPTORS)
         case Kind.ARRIVAL:
             yield _Access(task, _Use.WRITE, 1, Stage.RECEPTORS)
+        case Kind.ADDITION:
+            yield _Access(task.follows, _Use.READ, 0, Stage.STEP_PASS)
+            yield from _changing(task, task.variable, 0, Stage.RECEPTORS)
         case Kind.GATHER:
             yield _Access(task.follows, _Use.READ, 0, Stage.STEP_PASS)
             yield from _changing(task, task.variable, 0, Stage.NEURONS)

@@ -163,10 +163,12 @@ class Population:
             old = before.get(name) or self._before(array, task)
             self._values[name] = self.program.named(choice(both(condition, where), self._values[name], old))
         if code.template == "summed_variable":
-            additions[task.target_varname] = temporaries["_synaptic_var"]
+            sent = self.helper((task, task.target_varname)).text
+            self._values[sent] = choice(gate, temporaries["_synaptic_var"], Term(f"previous({sent})"))
         for name, value in additions.items():
-            sent = self.helper((task, name)).text
-            self._values[sent] = choice(gate, choice(condition, value, number(0)), Term(f"previous({sent})"))
+            amount = self.helper((task, name))
+            self._values[amount.text] = choice(condition, value, number(0))
+            self._fires = form("{} or {} != 0", self._fires or 0, amount)
 
     def gather(self, task: Task, synapses: Population, neurons: NDArray[np.int32]) -> None:
         """Sum what unfolded synapses have worked out. `neurons` has the one for which each has done so."""
@@ -177,22 +179,11 @@ class Population:
         self.take_sum(task)
 
     def take_sum(self, task: Task) -> None:
-        """Give a variable the sum that projections put into the task's `helper`, or add that to it."""
-        code, total = task.codeobj, self.helper(task)
-        array = code.variables[task.variable]
-        old = self._value(array, task)
-        if code.template == "summed_variable":
-            condition = _within(task.target)
-        else:
-            allows = code.condition_of(task.variable)
-            condition, total = (
-                None if allows is None else self._value(allows, task),
-                form("{} + {}", old, total),
-            )
-        total = as_type(array.dtype, total, self.program)
-        self._values[self._held(array)] = self.program.named(
-            choice(both(self.gate(task), condition), total, old)
-        )
+        """Give a variable the sum that projections put into the task's `helper`."""
+        array = task.codeobj.variables[task.variable]
+        total, old = as_type(array.dtype, self.helper(task), self.program), self._value(array, task)
+        condition = both(self.gate(task), _within(task.target))
+        self._values[self._held(array)] = self.program.named(choice(condition, total, old))
 
     def test_threshold(self, runner: Any) -> None:
         """Add the condition of an event. If that is the spike, the neuron fires."""

@@ -46,8 +46,10 @@ class Kind(Enum):
 
     ARRIVAL = auto()
     """Tells unfolded synapses of a spike. `_unfolding.py` explains those."""
+    ADDITION = auto()
+    """Adds to the neurons at one `end` what unfolded synapses have worked out at a spike."""
     GATHER = auto()
-    """Sums for each neuron at one `end` what unfolded synapses have worked out for it."""
+    """Sums their terms of a `(summed)` variable."""
 
 
 @dataclass(eq=False)
@@ -59,7 +61,7 @@ class Task:
         codeobj: Its statements.
         end: Which neurons of a synapse it changes.
         follows: The task that hands it a spike, or the terms of a sum.
-        variable: The name of the array that it gathers.
+        variable: The name of the array that it gathers or adds to.
         phase: Its place among the engine's steps. See `_phases.py`.
     """
 
@@ -187,4 +189,4 @@ def _of_pathway(pathway: Any, written: set[Any], *, is_unfolded: bool) -> Iterat
         yield (event := Task(pathway, Kind.STATEMENTS, synapses, learning, follows=arrival))
         for name in learning.written:
             if (end := learning.indices[name]) in (SOURCE, TARGET):
-                yield Task(pathway, Kind.GATHER, group_at(synapses, end), learning, end, event, name)
+                yield Task(pathway, Kind.ADDITION, group_at(synapses, end), learning, end, event, name)

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from brian2 import BrianObject, CodeRunner, Group, Quantity, SpatialNeuron, SpikeGeneratorGroup, get_device
 
+from ranvier.brian2._additions import Additions
 from ranvier.brian2._code import SOURCE, TARGET, TEMPLATES_OF_STEPS, group_at, whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._generators import Generator
@@ -111,7 +112,7 @@ class Translation:
         self.plastic: list[PlasticSynapses] = []
         self.recorders: list[Recorder] = []
         self.generators: list[Generator] = []
-        self._projections: list[tuple[Any, StaticPathway | PlasticSynapses | Arrivals]] = []
+        self._projections: list[tuple[Any, StaticPathway | PlasticSynapses | Arrivals | Additions]] = []
         self._receptors: dict[str, Receptors] = {}
         self._add_synapses()
         for task in schedule.in_engines_order(*Kind):
@@ -237,6 +238,13 @@ class Translation:
     def _add_synapses(self) -> None:
         """Add the projections. Their receptors act in the order in which they are added."""
         schedule = self._schedule
+        # These are left from an earlier step of Brian than the spikes that arrive with them.
+        for task in schedule.in_engines_order(Kind.ADDITION):
+            wiring = self._wirings[task.synapses.name]
+            additions = Additions(
+                task, wiring, self._population(wiring.synapses), self._receptors_of(task.host)
+            )
+            self._projections.append((wiring.synapses, additions))
         for task, wiring in self.pathways:
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
             self._population(firing_group(task)).keeps_spikes |= can_be_in_flight

@@ -2,7 +2,7 @@
 
 A synapse model of the engine has one delay, adds to its target at a spike of its source, and is read by
 nobody else. Brian allows more, such as synapses onto synapses. An unfolded synapse is told of a spike by a
-static projection, reads its neurons' variables as a linked variable does, and what it adds to them is summed.
+static projection, reads its neurons' variables as a linked variable does, and fires to add to them.
 That honours all of Brian's orders, but each synapse then costs as much as a neuron in every step.
 """
 
