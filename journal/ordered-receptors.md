@@ -29,6 +29,7 @@ Ties stay in the order of the projections and of a row. None of that depends on 
 - **Equal weights** need no list. They are a constant in the statement, so those synapses stay procedural, and take the static path as before.
 - **Weights that differ** come from a synapse model, whose rows already hold doubles. So the static path of the engine was not touched. What is on its way is saved in four new columns of its projection.
 - **Weights that the ranks draw** are still summed. Their extremes are known, so their scale is no guess, and Brian would have drawn others anyway.
+- **Synapses that are simulated as neurons** fire when they have an amount, and that spike carries it. At first their amounts were still summed, which moved ties.
 - A static pathway is now mostly Brian's statements as they stand, with the one value that differs as the weight. So `v += w*(E - v)` needs no receptor for each synapse.
 
 A model without an ordered receptor keeps its bits. It pays one test of an empty list for each strip of neurons, and one for each batch of plastic synapses.
@@ -52,8 +53,8 @@ Processor seconds for the steps alone, on one thread of a loaded host, one run e
 
 ## What is left
 
-Synapses that are simulated as neurons, and `(summed)` variables, add a step's terms in the engine's order. Ties after several such terms can still fall otherwise than in Brian.
-A generator's spikes of one step come by their neurons, and in Brian by their times within the step.
+A `(summed)` variable adds its terms by their sources, and Brian by the numbers of the synapses. That is the same unless `connect` has listed them in another order.
+Synapses that learn add [a generator's spikes of one step](bugs/brian-a-generators-order.md) by their neurons.
 
 ## The tests
 

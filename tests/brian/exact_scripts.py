@@ -129,8 +129,13 @@ class ExactScript(Writer):
     def connection(self, name: str) -> None:
         model, on_pre, on_post = self.pick(*self.pick(STATIC, LEARNING))
         model = model.replace(": U", f": {self.unit}")
+        source = self.pick("P", "P", "G")
+        if (model.replace(f": {self.unit}", ": U"), on_pre, on_post) in STATIC[:-1] and self.maybe(0.3):
+            source, times = f"K{name}", f"2*np.random.rand({self.size})*ms"
+            arguments = f"{self.size}, np.arange({self.size}), {times}, period=2*ms, name={source!r}"
+            self.add(f"{source} = SpikeGeneratorGroup({arguments})")
         self.add(
-            f"{name} = Synapses({self.pick('P', 'P', 'G')}, G, {model!r}, on_pre={on_pre!r}, "
+            f"{name} = Synapses({source}, G, {model!r}, on_pre={on_pre!r}, "
             f"on_post={on_post!r}, name={name!r})",
             f"{name}.connect({self.pick(*CONNECTIONS)})",
         )

@@ -86,11 +86,10 @@ CONNECTED = "; S.connect()"
             "H.n = linked_var(M, 'count')",
             "reads a monitor",
         ),
-        ("H = NeuronGroup(1, 'dy/dt = -y/ms : 1'); H.y = 6e23", "y is above 1e15.*larger unit"),
         ("H = NeuronGroup(1, '', threshold='True', refractory=np.inf*ms)", "period is infinite"),
         (
             "P = SpikeGeneratorGroup(2, [1, 0], [0.01, 0.02]*ms); "
-            "S = Synapses(P, G, 'w : 1', on_pre='x = w'); S.connect(); S.w = 'i'",
+            "S = Synapses(P, G, 'w : 1', on_pre='x = w*x + i'); S.connect(); S.w = 'i/2'",
             "by their times",
         ),
         ("run(1*ms, profile=True)", "profile"),

@@ -48,6 +48,18 @@ def test_a_script_has_brians_bits(lines: str) -> None:
     assert_same(outcome_of(text), outcome_of(text, "runtime"), is_exact=True)
 
 
+@pytest.mark.parametrize("period", ["", ", period=2*ms"])
+@pytest.mark.parametrize("code", ["g += w; v += 0.01", "g += w*(1 - g) - 0.3*g", "g = i"])
+def test_a_generators_spikes_of_one_step_act_by_their_times(code: str, period: str) -> None:
+    text = f"""{PAIR}
+K = SpikeGeneratorGroup(40, np.arange(80) % 40, (np.arange(80)//40 + 0.9*np.random.rand(80))*ms{period})
+S = Synapses(K, G, "w : 1", on_pre={code!r}); S.connect(p=0.7, n=2)
+S.w, S.delay = "rand()", "(i % 3)*0.3*ms"
+trace = StateMonitor(G, "g", True)
+run(1.5*ms); run(3*ms)"""
+    assert_same(outcome_of(text), outcome_of(text, "runtime"), is_exact=True)
+
+
 @pytest.mark.parametrize("long_ago", [-10, -2])
 def test_a_depressing_synapse_whose_last_spike_is_long_ago_transmits(long_ago: int) -> None:
     code = "x = 1 + (x - 1)*exp(-(t - last)/(50*ms)); v += 0.1*x; x *= 0.8; last = t"
@@ -95,13 +107,12 @@ def test_a_subexpression_may_be_nan_where_it_is_not_recorded() -> None:
         "G.x = 3e9; G.run_regularly('x = int(x)')",
         "G.b = 2**60 + 1; G.run_regularly('a = b % 2')",
         "G.a = 2**31 - 5; S = Synapses(G, G, 'k : integer', on_pre='a += k'); S.connect(); S.k = 'i'",
-        "H = NeuronGroup(1, '', threshold='True', refractory=np.inf*ms)",
         "H = NeuronGroup(1, 'r : second', threshold='True', refractory='r'); H.r = np.inf*ms",
     ],
 )
 def test_an_integer_that_leaves_its_type_is_refused(lines: str) -> None:
     group = "G = NeuronGroup(3, 'a : integer\\nb : integer\\nx : 1', threshold='True', dtype={'b': np.int64})"
-    with pytest.raises(NotSupportedError, match=r"^script.py:\d: .*(53 bits|infinite time)"):
+    with pytest.raises(NotSupportedError, match=r"^script.py:\d: .*53 bits"):
         run_script(f"{group}\n{lines}\nrun(2*ms)")
 
 

@@ -24,10 +24,12 @@ def spike_times(script: str) -> list[str]:
 
 
 @fails_with("times_ms", [0.04, 0.02, 0], control=[0, 0, 0])
-def test_a_generators_spikes_of_one_step_are_added_in_the_order_of_their_times(times_ms: list[float]) -> None:
+def test_synapses_that_learn_add_a_generators_spikes_of_one_step_by_their_times(
+    times_ms: list[float],
+) -> None:
     brians, ours = spike_times(f"""
         P = SpikeGeneratorGroup(3, [0, 1, 2], {times_ms}*ms)
         G = NeuronGroup(1, "v : 1", threshold="v > 0.6", reset="v = 0")
-        S = Synapses(P, G, "w : 1", on_pre="v += w"); S.connect(); S.w = [0.1, 0.2, 0.3]
+        S = Synapses(P, G, "w : 1", on_pre="v += w; w *= 2"); S.connect(); S.w = [0.1, 0.2, 0.3]
         M = SpikeMonitor(G); run(1*ms)""")
     require(ours == brians, ours)

@@ -6,11 +6,14 @@ ordered receptor.
 
 from __future__ import annotations
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import WEIGHT, Receptors
+from ranvier.brian2._rules import descents_within
 from ranvier.brian2._tasks import Task
 from ranvier.brian2._terms import both
 from ranvier.brian2._wiring import Wiring, sender_of
@@ -41,7 +44,7 @@ class Additions:
             f"{source}_{sent}", "w : 1", on_pre=f"weight = {sent}_pre", has_weight=False
         )
         for receptor, rows in self._receptors:
-            keys = {"weight": 1, "delay": self._steps * model.dt, "receptor": receptor}
+            keys: dict[str, Any] = {"weight": 1, "delay": self._steps * model.dt, "receptor": receptor}
             pairs = FromArrays(rows, self._neurons[rows])
             model.connect(source, self._target.name, pairs, synapse_model=definition, **keys)
 
@@ -54,7 +57,5 @@ def _layers(task: Task, wiring: Wiring) -> list[NDArray[np.int64]]:
     receivers = wiring.neurons(task.end)
     delays = np.broadcast_to(wiring.delays(task), len(receivers))
     rows = np.lexsort((wiring.neurons(sender_of(task)), -delays, receivers))
-    is_first = np.append(True, np.diff(receivers[rows]) != 0)
-    descents = np.cumsum(np.append(False, np.diff(rows) < 0))
-    layers = descents - np.maximum.accumulate(np.where(is_first, descents, 0))
+    layers = descents_within(receivers[rows], rows)
     return [rows[layers == it] for it in range(layers.max() + 1)]

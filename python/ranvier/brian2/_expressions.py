@@ -157,9 +157,6 @@ class Translator:
                 if is_boolean and arguments[0].is_whole
                 else as_type(np.int32, arguments[0], self._program)
             )
-        if name == "timestep" and arguments[0].text == "inf":
-            problem = "an infinite time has no number of steps, so Brian's result depends on the CPU"
-            raise refusal(self._runner, problem, 'give a finite one, or refractory="True" for one spike only')
         is_whole = name in ("floor", "ceil", "sign", "timestep")
         term = form(f"{name}({', '.join('{}' for _ in arguments)})", *arguments, is_whole=is_whole)
         # The time since a spike is finite, and is worked out for each neuron in each step.

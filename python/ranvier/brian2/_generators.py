@@ -2,16 +2,17 @@
 
 from __future__ import annotations
 
+from functools import cached_property
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from ranvier.brian2._code import ALL
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._populations import Indices, Population
+from ranvier.brian2._rules import descents_within
 from ranvier.brian2._schedule import Timeline
-from ranvier.brian2._tasks import Task
-from ranvier.brian2._wiring import Wiring, sender_of
+from ranvier.model import Model
 
 
 class Generator:
@@ -23,7 +24,7 @@ class Generator:
     """
 
     def __init__(self, group: Any, population: Population, timeline: Timeline) -> None:
-        self._group, self._timeline = group, timeline
+        self._group, self._population, self._timeline = group, population, timeline
         self.changed_arrays = [group.variables[it] for it in ("_spikespace", "_lastindex")]
         read = ("neuron_index", "_timebins", "_period_bins")
         self.arrays, self._taken = self.changed_arrays + [group.variables[it] for it in read], 0
@@ -52,19 +53,46 @@ class Generator:
         by_key = np.argsort(own)
         return np.lexsort([by_key[np.searchsorted(own, steps * size + neurons, sorter=by_key)], steps])
 
-    def check_order_for(self, pathway: Task, wiring: Wiring) -> None:
-        """Refuse a pathway with which the last spike of a step wins, if the engine takes another one last."""
-        code, steps = pathway.codeobj, np.diff(self._ticks) == 0
-        is_set = any(
-            it.op == "=" and it.var in code.written and it.var not in code.read for it in code.statements
-        )
-        differs = any(code.indices[it] not in (pathway.end, ALL) for it in code.read)
-        is_unsorted = np.isin(self._ticks, self._ticks[1:][steps & (np.diff(self._neurons) < 0)])
-        if is_set and differs and is_unsorted.any():
-            is_involved = np.isin(wiring.neurons(sender_of(pathway)), self._neurons[is_unsorted])
-            if np.bincount(wiring.neurons(pathway.end)[is_involved], minlength=1).max() > 1:
-                problem = f"Brian takes the spikes of {self._group.name} within a step by their times"
-                raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
+    def stand_in(self, model: Model) -> tuple[str, Indices] | None:
+        """Return a source with the same spikes, whose numbers ascend in Brian's order within each step.
+
+        The engine takes a step's spikes by their sources. So a neuron has a further stand-in for each place
+        in that order at which it is needed.
+
+        Returns:
+            Its name, and the neuron for which each of its own stands. `None` if the group itself will do.
+        """
+        indices, neurons, rounds = self._spikes_in_order
+        if not rounds.any():
+            return None
+        name, size = f"{self._population.name} in order", len(self._group)
+        used, sources = np.unique(rounds * size + neurons, return_inverse=True)
+        if name not in model.populations:
+            trains = self._population.trains(indices, sources, len(used))
+            model.add_spike_source(name, trains, record_spikes=False)
+        return name, used % size
+
+    def mixes_up(self, senders: NDArray[np.int32], receivers: NDArray[np.int32]) -> bool:
+        """Tell whether some synapses may bring a neuron two spikes out of the order of their senders."""
+        indices, neurons, rounds = self._spikes_in_order
+        is_involved = np.isin(senders, neurons[np.isin(indices, indices[rounds > 0])])
+        return bool(np.bincount(receivers[is_involved], minlength=1).max() > 1)
+
+    @cached_property
+    def _spikes_in_order(self) -> tuple[Indices, Indices, Indices]:
+        """The engine's step and the neuron of each, and how often the neurons have descended in that step."""
+        timeline, size = self._timeline, len(self._group)
+        indices, neurons = self._population.all_given_spikes()
+        # Those that are repeated from an earlier run come after its own, and are looked up in Brian's list.
+        ticks = (indices - timeline.index(0, timeline.schedule.fire_phase)) // timeline.schedule.stride
+        cycle, own = int(self._array("_period_bins")[0]), len(self._ticks)
+        ticks = ticks // self._period % cycle if cycle else ticks // self._period
+        listed = self._array("_timebins").astype(np.int64) * size + self._array("neuron_index")
+        earlier = (ticks * size + neurons)[own:]
+        places = {int(listed[it]): it for it in np.flatnonzero(np.isin(listed, earlier))}
+        ranks = np.append(np.arange(own), [places.get(it, 0) for it in earlier.tolist()])
+        order = np.lexsort((ranks, indices))
+        return indices[order], neurons[order], descents_within(indices[order], neurons[order])
 
     def catch_up(self, taken: int) -> None:
         """Leave in the group what it would hold after so many steps of the engine."""

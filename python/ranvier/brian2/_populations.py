@@ -227,9 +227,9 @@ class Population:
 
     def add_to(self, model: Model) -> None:
         """Add the population."""
-        indices, neurons = self._all_given_spikes()
+        indices, neurons = self.all_given_spikes()
         if len(indices) and self._is_passive():
-            trains = self._trains(indices, neurons, self.size)
+            trains = self.trains(indices, neurons, self.size)
             model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
             return
         receptors = dict(self._receptors)
@@ -268,11 +268,11 @@ class Population:
         """Add its links, and the source that prompts its given spikes, once the model has all populations."""
         for link in self.links:
             link.add_to(model)
-        indices, neurons = self._all_given_spikes()
+        indices, neurons = self.all_given_spikes()
         if len(indices) and not self._is_passive():
             prompted, sources = np.unique(neurons, return_inverse=True)
             source = model.add_spike_source(
-                f"{self.name} prompts", self._trains(indices - 1, sources, len(prompted)), record_spikes=False
+                f"{self.name} prompts", self.trains(indices - 1, sources, len(prompted)), record_spikes=False
             )
             pairs = FromArrays(np.arange(len(prompted)), prompted)
             model.connect(source, self.name, pairs, weight=1, delay=model.dt, receptor="prompt")
@@ -297,9 +297,6 @@ class Population:
             raise refusal(
                 self.group, problem, "give it a finite value, such as -1e4*second for a time long ago"
             )
-        if unit_for(values) > 1:
-            problem = f"{array.name} is above 1e15 in SI units, and a run cannot begin with that"
-            raise refusal(self.group, problem, "count it in a larger unit, as a plain number")
         return float(values[0]) if (values == values[0]).all() else values.astype(np.float64)
 
     def put(self, array: Any, values: NDArray[np.float64]) -> None:
@@ -311,14 +308,16 @@ class Population:
         else:
             held[:] = values[: len(held)]
 
-    def _all_given_spikes(self) -> list[Indices]:
+    def all_given_spikes(self) -> list[Indices]:
+        """Return the step indices and the neurons of its `given_spikes`, as they were given."""
         return [np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes)]
 
     def _is_passive(self) -> bool:
         """Tell whether it does nothing but fire any given spikes."""
         return not (self._values or self._receptors or self._fires)
 
-    def _trains(self, indices: Indices, neurons: Indices, size: int) -> list[list[float]]:
+    def trains(self, indices: Indices, neurons: Indices, size: int) -> list[list[float]]:
+        """Return the times at which each of so many sources has to fire, for spikes in these steps."""
         order = np.argsort(neurons, kind="stable")
         # A spike's time is rounded up to the end of its step.
         times = ((indices[order] + 0.5) * self._timeline.dt_ms).tolist()

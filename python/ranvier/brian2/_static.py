@@ -16,6 +16,7 @@ from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known
 from ranvier.brian2._integers import lose_bits
 from ranvier.brian2._names import name_in_model
+from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import WEIGHT, Receptors
 from ranvier.brian2._rules import new_stream, order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
@@ -61,11 +62,19 @@ class StaticPathway:
 
     Args:
         deaf: For so many of Brian's steps it delivers nothing.
+        senders: The population whose spikes it delivers.
     """
 
     def __init__(
-        self, pathway: Task, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
+        self,
+        pathway: Task,
+        wiring: Wiring,
+        receptors: Receptors,
+        timeline: Timeline,
+        deaf: int,
+        senders: Population,
     ) -> None:
+        self._senders = senders
         self._pathway, self._code, self._end, self._wiring = pathway, pathway.codeobj, pathway.end, wiring
         self._timeline, self._receptors, self._population = timeline, receptors, receptors.population
         self._gate = self._population.gate(pathway, deaf)
@@ -80,9 +89,17 @@ class StaticPathway:
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
-        wiring, sender = self._wiring, sender_of(self._pathway)
+        wiring, generator = self._wiring, self._senders.generator
+        if generator and self._layer is not None and generator.mixes_up(*self._ends()):
+            problem = "Brian takes a generator's spikes of one step by their times, and two values differ"
+            raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
         for receptor, weights, chance, rows in self._projections:
             is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
+            source, senders = self._senders.name, None
+            if _is_list(weights) and generator and (stand_in := generator.stand_in(model)):
+                source, (senders, rows) = stand_in[0], _rows_of_each(stand_in[1], self._ends()[0])
+                if not len(weights := weights[rows]):
+                    continue
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
             )
@@ -96,10 +113,13 @@ class StaticPathway:
                 failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
                 wiring.rule.connect(model, keys | failures)
             else:
-                pairs = FromArrays(wiring.neurons(sender)[rows], wiring.neurons(self._end)[rows])
-                model.connect(
-                    name_in_model(firing_group(self._pathway)), self._population.name, pairs, **keys
-                )
+                own, receivers = (it[rows] for it in self._ends())
+                pairs = FromArrays(own if senders is None else senders, receivers)
+                model.connect(source, self._population.name, pairs, **keys)
+
+    def _ends(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+        """Return each synapse's sender and receiver."""
+        return self._wiring.neurons(sender_of(self._pathway)), self._wiring.neurons(self._end)
 
     def _translated(self) -> list[_Projection]:
         # Only a projection can draw the weights, and it draws failures more quickly than a receptor does.
@@ -368,6 +388,14 @@ class Arrivals:
             delay=(self._stride * wiring.delays(self._pathway) + 1) * model.dt,
             receptor=self._receptor,
         )
+
+
+def _rows_of_each(neurons: NDArray[np.int64], senders: NDArray[np.int32]) -> tuple[Any, Any]:
+    """Return the place among some `neurons` and the row, for each synapse whose sender one of them is."""
+    order = np.argsort(senders, kind="stable")
+    starts, ends = (np.searchsorted(senders[order], neurons, side) for side in ("left", "right"))
+    places = np.repeat(np.arange(len(neurons)), ends - starts)
+    return places, order[np.arange(len(places)) + (ends - np.cumsum(ends - starts))[places]]
 
 
 def _carrying(weights: NDArray[np.float64], chance: float, name: str) -> dict[str, Any]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -117,9 +118,6 @@ class Translation:
         self._add_synapses()
         for task in schedule.in_engines_order(*Kind):
             self._add_task(task)
-        for task, wiring in (it for it in self.pathways if it[0].kind is Kind.STATIC):
-            if generator := self._population(firing_group(task)).generator:
-                generator.check_order_for(task, wiring)
         self.synapse_recorders: list[SynapseRecorder] = []
         for task in self._synapse_monitors:
             # A model needs a population, even if nothing else is active.
@@ -247,14 +245,15 @@ class Translation:
             self._projections.append((wiring.synapses, additions))
         for task, wiring in self.pathways:
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
-            self._population(firing_group(task)).keeps_spikes |= can_be_in_flight
+            senders = self._population(firing_group(task))
+            senders.keeps_spikes |= can_be_in_flight
             if task.kind is Kind.LEARNING:
                 self._add_synapse_model(wiring)
                 plastic = self._plastic_of(wiring.synapses)
                 assert plastic
                 plastic.add_receptors(task)
                 continue
-            kind = StaticPathway if task.kind is Kind.STATIC else Arrivals
+            kind = partial(StaticPathway, senders=senders) if task.kind is Kind.STATIC else Arrivals
             receptors, deaf = self._receptors_of(task.host), self._deaf.get(task.name, 0)
             self._projections.append((wiring.synapses, kind(task, wiring, receptors, self.timeline, deaf)))
         for task in schedule.of_kind(*OF_SYNAPSE_MODELS):
