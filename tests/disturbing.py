@@ -218,7 +218,9 @@ class Disturbing:
         print(f"before line {at}, at {times[at]} ms, another process does: {act}, to {until} ms")
         with Pass(folder, at) as script:
             script.wait_for()
-            await_end(script.strike("lost machine"))
+            # A launch that extends the run would wait for the script's machines.
+            if act == "extend" or draw.random() < 0.5:
+                await_end(script.strike("lost machine"))
             theirs = self._meddle(store, act, until)
             seen = script.finish()
             assert_equal(seen, self._expected[: len(seen)])

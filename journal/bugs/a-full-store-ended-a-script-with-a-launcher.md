@@ -8,4 +8,6 @@
 
 **Fix.** It says that it waits, and tries again twice a second. The controller's own writes come before their launch, and a failed call can be repeated, so one loop in Python serves all of them.
 
-**Test.** `tests/package/test_full_stores.py`.
+A later test found the reading side: a machine read its model file once, so two seconds of `EIO` ended the script. It now tries for about five seconds, as for a list.
+
+**Tests.** `tests/package/test_full_stores.py`.

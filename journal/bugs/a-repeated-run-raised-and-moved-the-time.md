@@ -8,4 +8,4 @@
 
 **Fix.** [One function judges all steps](../a-script-and-its-run.md#the-store-does-not-change-an-outcome), before the call follows them. A call that ends just at the runaway of which the script has heard returns, by `run` as by `advance`.
 
-**Tests.** The last four of `tests/package/test_runaways.py`.
+**Tests.** `test_a_script_that_answers_a_runaway_does_the_same_when_it_is_run_again` and those after it, in `tests/package/test_runaways.py`.

@@ -25,6 +25,7 @@ from ranvier._backlog import Backlog, edit_and_note
 from ranvier._clock import Clock
 from ranvier._output import Output
 from ranvier._room import once_there_is_room
+from ranvier._sockets import kept_from_children
 from ranvier._stopping import passing_on_stops, stopped
 from ranvier._temporary import TemporaryStore
 from ranvier.errors import ModelError, RanvierError, RunawayError, StoppedError, StoreUnavailableError
@@ -417,6 +418,8 @@ class _Machines:
             path.write_text(invitation, encoding="utf-8")
         # A launcher may start a machine with this path at any time, so the folder outlasts its run.
         self._invitations.enter_context(self._files.pop_all())
+        if self._are_several:
+            self._invitations.enter_context(kept_from_children(invitation))
         self._process = _process.start(
             [*self.launcher, *_command.COMMAND, "serve", str(path), str(controller)], background=True
         )

@@ -31,28 +31,6 @@ def test_a_follower_ends_with_the_last_stage_of_a_dead_script(lab: Lab, is_elsew
     assert code == 0
 
 
-@fails_with("has_child", True, control=False)
-def test_a_guest_ends_with_a_killed_script(lab: Lab, has_child: bool) -> None:
-    """A child that the script has forked keeps a copy of its sockets, so the guest sees no end of them."""
-    script = f"""
-        import os, pathlib, time, ranvier as rv
-        (model := rv.Model()).add_population("E", 200)
-        both = dict(machines=2, min_machines=2, address="127.0.0.1", placement="interleaved")
-        simulation = rv.Simulation(model, "store", threads=1, progress=False, **both)
-        simulation.advance(5)
-        if not {has_child} or os.fork():
-            pathlib.Path("ready").touch()
-        time.sleep(1e6)
-    """
-    guest, job = lab.start(RANVIER, "join", "store", "--address=127.0.0.1"), lab.start(*python(script))
-    lab.wait_for(Path("ready").exists)
-    os.kill(job.pid, signal.SIGKILL)
-    code = guest.exit_code(20 if has_child else PATIENCE_S)
-    with suppress(ProcessLookupError):
-        os.killpg(job.pid, signal.SIGKILL)
-    require(code is not None, "the guest outlives its script")
-
-
 @fails_with("is_deleted", True, control=False)
 def test_a_launcher_starts_a_machine_again_without_the_first_store(is_deleted: bool) -> None:
     """The machine gets its first arguments again, and those name an invitation in that store's folder."""

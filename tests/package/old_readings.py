@@ -15,8 +15,8 @@ LOOPS = "a rule", "a list", "a list that is read before its factors"
 def loop(name: str, store: str) -> list[object]:
     """Return what it has read. The factors on a list make that release's sums ever coarser."""
     model, draw, seen = rv.Model(), np.random.default_rng(1), list[object]()
-    E = model.add_population("E", 8, poisson=rv.Poisson(8000, 20))
-    P = model.add_poisson_source("P", 8, 50)
+    E = model.add_population("E", 40, poisson=rv.Poisson(8000, 20))
+    P = model.add_poisson_source("P", 40, 50)
     if name == "a rule":
         traces = "dx/dt = -x/(20*ms) : 1 (event-driven); dy/dt = -y/(17*ms) : 1 (event-driven)"
         events = {
@@ -26,21 +26,22 @@ def loop(name: str, store: str) -> list[object]:
         rule = rv.SynapseModel("own", f"w : 1; {traces}", weights={"min": 0, "max": 99}, **events)  # type: ignore[arg-type]
         model.connect(P, E, rv.FixedIndegree(4), weight=15, delay=1, synapse_model=rule)
     else:
-        ends = np.arange(32) // 4, np.arange(32) * 3 % 8
-        model.connect(P, E, rv.FromArrays(*ends, draw.uniform(5, 25, 32)), delay=1)
+        model.connect(P, E, rv.FromArrays(*draw.integers(0, 40, (2, 400)), draw.uniform(5, 25, 400)), delay=1)
     with rv.Simulation(model, store, threads=1, progress=False) as simulation:
-        for turn in range(12 if name == "a rule" else 60):
-            seen.append(simulation.advance(9 if name == "a rule" else 2).steps.tolist())
+        for _ in range(12 if name == "a rule" else 150):
+            seen.append(simulation.advance(9 if name == "a rule" else 1).steps.tolist())
             if name == "a rule":
                 simulation.scale_weights(0.9)
-                simulation.set_weights(weights := simulation.weights().weight[::-1])
-                seen.append(weights.tolist())
+                simulation.set_weights(simulation.weights(target=E[:2]).weight[::-1], target=E[:2])
                 continue
-            synapses = simulation.weights() if name != "a list" else None
-            simulation.scale_weights(3, source=P[[turn % 8]])
-            synapses = synapses or simulation.weights()
-            simulation.scale_weights(60 / np.bincount(synapses.target, synapses.weight), target=E)
-        return [*seen, simulation.advance(2).steps.tolist(), simulation.weights().weight.tolist()]
+            if name != "a list":
+                seen.append(simulation.weights(P[:9], E[0]).weight.tolist())
+            simulation.scale_weights(1.5, source=P[sorted(draw.choice(40, 8, replace=False))])
+            if name == "a list":
+                seen.append(simulation.weights(P[:9], E[0]).weight.tolist())
+            simulation.scale_weights(0.91, target=E)
+        seen.append(simulation.advance(2).steps.tolist())
+        return seen if name == "a rule" else [*seen, simulation.weights().weight.tolist()]
 
 
 if __name__ == "__main__":

@@ -227,6 +227,9 @@ def test_a_script_that_has_kept_the_steps_of_a_runaway_can_read_the_network() ->
                 simulation.advance(500)
             simulation.advance(500)
             seen = cell.get("V_m").tolist()
+            with pytest.raises(rv.RunawayError):
+                simulation.advance(10)
+            seen += cell.get("I_syn_ex").tolist()
             cell.set(I_e=CALM)
             return [*seen, len(simulation.advance(100))]
 

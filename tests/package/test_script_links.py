@@ -8,6 +8,7 @@ import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -101,3 +102,26 @@ def test_a_script_listens_only_on_its_address() -> None:
         simulation.advance(1)
         ports = [it for it in tcp_sockets() if it.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)]
         assert {it.getsockname()[0] for it in ports} - {"127.0.0.1"} == {"127.0.0.7"}
+
+
+def test_a_guest_ends_with_a_killed_script_whose_forked_child_lives_on() -> None:
+    script = """if True:
+        import os, sys, ranvier as rv
+        (model := rv.Model()).add_population("E", 200)
+        both = dict(machines=2, min_machines=2, address="127.0.0.1", placement="interleaved")
+        (simulation := rv.Simulation(model, "store", threads=1, progress=False, **both)).advance(5)
+        if not os.fork():
+            print("forked", flush=True)
+        os.read(0, 1)
+        os._exit(0)
+    """
+    joining = [sys.executable, "-m", "ranvier", "join", "store", "--address=127.0.0.1"]
+    pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(joining) as guest, subprocess.Popen([sys.executable, "-c", script], **pipes) as job:
+        try:
+            assert job.stdout
+            assert job.stdout.readline() == "forked\n"
+            job.kill()
+            guest.wait(300)
+        finally:
+            guest.kill()

@@ -72,7 +72,8 @@ impl Controller {
     pub async fn abandon(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.machines.end_launch(Interrupt::Abort);
         let (call, course) = (self.leave_call(), &mut self.course);
-        course.steered.take_if(|launch| launch.steering.committed() > self.stage.step);
+        // A launch is kept only for the steps of earlier calls that it has yet to commit.
+        course.steered.take_if(|launch| !launch.has_opened || launch.steering.committed() > self.stage.step);
         course.steered.iter_mut().for_each(|launch| launch.steering.take_back_to(self.stage.step));
         (course.past, course.has_followed) = (None, false);
         let settled = self.machines.settle(script, FAREWELL).await;

@@ -407,9 +407,30 @@ impl Controller {
         }
         self.leave_launch(script).await?;
         if self.course.past.as_ref().is_none_or(|past| past.history.committed() <= self.step()) {
+            self.restore_retired_segment().await?;
             self.course.past = self.read_past().await?;
         }
         Ok(self.course.past.is_some())
+    }
+
+    /// With `overwrite`, a front retires the runs of its later stores when it begins the first. This brings one back that has the
+    /// script's first state, so that its steps are compared, and not computed again. No open-ended launch would restore it.
+    async fn restore_retired_segment(&self) -> Result<(), Error> {
+        let (asked, has_begun) = (&self.asked, self.machines.run.is_some() || self.machines.opened.is_some());
+        if has_begun || !asked.options.request.overwrite {
+            return Ok(());
+        }
+        // Whatever is wrong with the store is for a launch to say.
+        let Ok(runs) = asked.store.runs().await else { return Ok(()) };
+        let latest = runs.replaced().find(|run| run.is_whole());
+        if let Some(run) = latest.filter(|_| runs.current.is_none())
+            && Past::after(&asked.store.of_run(run.id), None, asked.experiment(&self.stage), asked.start)
+                .await?
+                .is_some()
+        {
+            _ = asked.store.without_retries().restore(run.id, None).await;
+        }
+        Ok(())
     }
 
     async fn read_past(&self) -> Result<Option<Past>, Error> {
