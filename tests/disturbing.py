@@ -182,17 +182,16 @@ class Disturbing:
         self.with_a_second_writer()
 
     def with_faults(self) -> None:
-        """Two passes meet a fault at some record of the log. They and two more give what the oracle gave."""
-        folder, draw, most = self._folder("struck"), self._draw, records(self._calm)
-        for earlier in range(2):
-            fault, more = (
-                draw.choice(list(FAULTS)),
-                draw.randint(1, max(1, draw.choice([5, most // 2, most]))),
-            )
-            count = records(folder) * earlier + more
-            print(f"{fault} at record {count} of {most}")
+        """Two passes meet a fault at some record of a log. They and two more give what the oracle gave."""
+        folder, draw = self._folder("struck"), self._draw
+        for _ in range(2):
+            # A record of the run log begins a run, which has no commit for a moment.
+            log, fault = draw.choice(["log", "run-log"]), draw.choice([*FAULTS, "crash", "crash"])
+            most = records(self._calm, log)
+            count = records(folder, log) + draw.randint(1, draw.choice([3, most]))
+            print(f"{fault} at record {count} of about {most} in the {log}")
             with Pass(folder, len(self._script.body)) as struck:
-                struck.wait_for(lambda: records(folder) >= count)  # noqa: B023
+                struck.wait_for(lambda: records(folder, log) >= count)  # noqa: B023
                 machines, seen = struck.strike(fault), struck.finish()
                 assert_equal(seen, self._expected[: len(seen)])
                 assert FAULTS[fault][1] or (struck.process.returncode, seen) == (0, self._expected), (
@@ -272,9 +271,9 @@ class Disturbing:
         assert verified.returncode == 0, verified.stdout + verified.stderr
 
 
-def records(folder: Path) -> int:
-    """How many records the logs of the script's stores have."""
-    logs = [it for pattern in ("out*/log", "out*/segment*/log") for it in folder.glob(pattern)]
+def records(folder: Path, name: str) -> int:
+    """How many records the logs of this `name` have in the script's stores."""
+    logs = [it for pattern in (f"out*/{name}", f"out*/segment*/{name}") for it in folder.glob(pattern)]
     with contextlib.suppress(FileNotFoundError):
         return sum(1 for log in logs for it in log.iterdir() if it.suffix == ".json")
     return 0

@@ -2,9 +2,10 @@
 
 import shutil
 
+from package.old_readings import LOOPS
+from package.test_old_readings import is_returned
+
 import ranvier as rv
-from tests.package.old_readings import LOOPS
-from tests.package.test_old_readings import is_returned
 
 from .expecting import fails_with, require_no
 from .lab import ROOT

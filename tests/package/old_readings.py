@@ -26,7 +26,8 @@ def loop(name: str, store: str) -> list[object]:
         rule = rv.SynapseModel("own", f"w : 1; {traces}", weights={"min": 0, "max": 99}, **events)  # type: ignore[arg-type]
         model.connect(P, E, rv.FixedIndegree(4), weight=15, delay=1, synapse_model=rule)
     else:
-        model.connect(P, E, rv.FromArrays(*draw.integers(0, 40, (2, 400)), draw.uniform(5, 25, 400)), delay=1)
+        sources, targets = draw.integers(0, 40, (2, 400))
+        model.connect(P, E, rv.FromArrays(sources, targets, draw.uniform(5, 25, 400)), delay=1)
     with rv.Simulation(model, store, threads=1, progress=False) as simulation:
         for _ in range(12 if name == "a rule" else 150):
             seen.append(simulation.advance(9 if name == "a rule" else 1).steps.tolist())

@@ -219,6 +219,18 @@ def test_a_script_that_ended_just_after_its_calming_hears_of_the_runaway_again()
     assert outcomes("store", calls) == expected
 
 
+def test_a_change_without_steps_does_not_take_a_script_past_the_runaway_that_it_has_kept() -> None:
+    model, cell = cell_with(WILD)
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        with pytest.raises(rv.RunawayError):
+            simulation.advance(500)
+        simulation.advance(500)
+        cell.set(I_e=CALM)
+        cell.get("V_m")
+    calls = "wild, advance 500, advance 500, advance 10, calm, advance 10"
+    assert outcomes("store", calls) == outcomes("other", calls)
+
+
 def test_a_script_that_has_kept_the_steps_of_a_runaway_can_read_the_network() -> None:
     def script() -> list[float]:
         model, cell = cell_with(WILD)

@@ -89,6 +89,10 @@ impl Controller {
         };
         let store = asked.store.of_run(run);
         let is_old = store.header().await?.is_some_and(|header| other_numerics(&header).is_some());
-        if is_old || self.ends_with_runaway().await? { end_of_run(&store, step).await } else { Ok(None) }
+        if is_old || self.runaway_at_end().await?.is_some() {
+            end_of_run(&store, step).await
+        } else {
+            Ok(None)
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::future::Ready;
 use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::Step;
 use ranvier_request::differences_after;
-use ranvier_store::ExpectedRun;
+use ranvier_store::{ExpectedRun, LogSummary, Store};
 
 use super::Controller;
 use super::call::Call;
@@ -46,7 +46,7 @@ impl Controller {
         let is_at_start = step == self.asked.start;
         let mut history = None;
         if let Some(past) = current {
-            if let Some(runaway) = self.unanswered_runaway(past).await? {
+            if let Some(runaway) = self.unanswered_runaway(&past.store, &past.history).await? {
                 return Ok(Some(runaway));
             }
             let (reached, differences) = past.agrees_through(&self.stage, until).await?;
@@ -59,7 +59,7 @@ impl Controller {
             }
             history = Some(store.fingerprint(&past.history, step).await?);
         } else if !is_at_start {
-            return Ok(None);
+            return self.runaway_at_end().await;
         }
         // Whatever is wrong with a store or with a retired run is for a launch to say.
         let Ok(runs) = store.runs().await else { return Ok(None) };
@@ -130,34 +130,52 @@ impl Controller {
         }
     }
 
-    /// Whether the script stands at the end of a stretch that has run away, with the model that has computed it.
-    pub(super) async fn ends_with_runaway(&self) -> Result<bool, Error> {
-        let (step, Self { asked, stage, course, machines }) = (self.step(), self);
+    /// The same as [`Self::unanswered_runaway`], where the script stands at the end of its run.
+    pub(super) async fn runaway_at_end(&self) -> Result<Option<Runaway>, Error> {
+        let (step, course) = (self.step(), &self.course);
         // Any other stretch has passed this very limit.
         let may_have = course.failed.runaway == Some(step) || course.changed_at == Some(step);
-        if !may_have || step == asked.start || stage.network().rate_limit_hz.is_none() {
-            return Ok(false);
-        }
-        match Past::after(&asked.store, machines.run, asked.experiment(stage), step - 1).await? {
-            Some(past) => Ok(self.unanswered_runaway(&past).await?.is_some()),
-            None => Ok(false),
-        }
+        let has_limit = self.stage.network().rate_limit_hz.is_some();
+        let Some(run) = self.run_id().filter(|_| may_have && has_limit) else { return Ok(None) };
+        let store = self.asked.store.of_run(run);
+        // Whatever is wrong with the run is for a launch to say.
+        let Ok(log) = store.existing_summary().await else { return Ok(None) };
+        self.unanswered_runaway(&store, &log).await
     }
 
     /// The verdict on the stretch that has just ended, unless the script has changed the model since. No launch goes on from there.
-    async fn unanswered_runaway(&self, past: &Past) -> Result<Option<Runaway>, Error> {
-        let (step, Past { store, history, .. }) = (self.step(), past);
+    async fn unanswered_runaway(
+        &self,
+        store: &Store,
+        history: &LogSummary,
+    ) -> Result<Option<Runaway>, Error> {
+        let step = self.step();
         if step == self.asked.start || self.stage.since < step && self.course.failed.runaway != Some(step) {
             return Ok(None);
         }
-        let Some(runaway) = past.first_runaway(self.stage.network(), step - 1..step, false).await? else {
-            return Ok(None);
-        };
+        let Some(runaway) = self.verdict_on_stretch(store, history, step).await? else { return Ok(None) };
         let change = store.model_in_force(history, step).await?;
         let earlier =
             editor_of(change.map_or_else(|| history.header().model.clone(), |it| it.model))?.model();
         let differences = differences_after(history.header(), &earlier, &self.stage.editor.model(), step);
         Ok(differences.is_empty().then_some(runaway))
+    }
+
+    /// That of any stretch which ends at this `step`.
+    async fn verdict_on_stretch(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+        step: Step,
+    ) -> Result<Option<Runaway>, Error> {
+        first_runaway(
+            store,
+            log,
+            self.stage.network(),
+            step - 1..step,
+            None::<fn() -> Ready<Result<_, Error>>>,
+        )
+        .await
     }
 
     /// If the steps that the ranks have just taken through `until` end a stretch of the rate limit, waits for its verdict.
@@ -179,8 +197,7 @@ impl Controller {
             return Ok(());
         };
         launch.commit(&mut self.machines, script, until).await?;
-        let (log, no_end) = (store.existing_summary().await?, None::<fn() -> Ready<Result<_, Error>>>);
-        match first_runaway(&store, &log, self.stage.network(), end - 1..end, no_end).await? {
+        match self.verdict_on_stretch(&store, &store.existing_summary().await?, end).await? {
             Some(Runaway { error, .. }) => Err(error.into()),
             None => Ok(()),
         }
