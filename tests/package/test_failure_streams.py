@@ -46,11 +46,11 @@ def test_a_run_of_numerics_9_keeps_its_failures_when_it_is_computed_again_and_in
     with tarfile.open(Path(__file__).with_name("old_failures.tar.gz")) as archive:
         archive.extractall(filter="data")
 
-    def late_spikes(store: str, start_from: str | None = None) -> list[int]:
-        run = rv.run(failing(), store, 40, start_from=start_from, threads=1, progress=False)
+    def late_spikes(store: str, **fork: Any) -> list[int]:
+        run = rv.run(failing(), store, 40, threads=1, progress=False, **fork)
         return list(run.spikes("E", start=20).neurons)
 
     expected = list(rv.open("old").spikes("E", start=20).neurons)
     with says("numerics version 9"):
-        assert late_spikes("fork", "old@10") == expected
-    assert late_spikes("second", "fork@20") == expected != late_spikes("new")
+        assert late_spikes("fork", start_from="old@10") == expected
+    assert late_spikes("second", start_from="fork@20") == expected != late_spikes("new")

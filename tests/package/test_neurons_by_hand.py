@@ -265,6 +265,7 @@ def solved(name: str, neuron: Neuron, spike: Input, onsets: Values, times: Value
 
         solution = solve_ivp(slopes, span, state, "LSODA", dense_output=True, rtol=1e-10, atol=1e-12)
         is_within, state = (times > span[0]) & (times <= span[1]), solution.y[:, -1].copy()
+        assert solution.sol
         values[is_within] = solution.sol(times[is_within])[0]
         state[0] += 0 if spike.kernel else spike.weight
     return values

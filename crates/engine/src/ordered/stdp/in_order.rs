@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use ranvier_model::{ElementType, NeuronStates, StateColumn, Step};
 
-use super::batch::Batch;
 use super::presynaptic::PresynapticSpike;
+use super::rows::{Column, Slots, Words};
 use crate::StateError;
 use crate::columns::{ColumnNames, list_column, read_lists};
 use crate::sums::{OrderedSpike, Sums};
@@ -34,10 +34,15 @@ impl OrderedQueue {
         Self { names: ColumnNames(index), receptor, count, by_step: VecDeque::new() }
     }
 
-    /// Takes the weights of a `batch` of the rows of some `spikes`. Each is due so many steps after the coming one as its
-    /// step, its delay and the `offset` add up to.
-    pub fn push(&mut self, batch: &Batch, spikes: &[PresynapticSpike], offset: Step) {
-        let Batch { slots, weights, words, fired, .. } = batch;
+    /// Takes the `weights` of a batch of the rows of some `spikes`. Each is due so many steps after the coming one as the step in
+    /// which it was `fired`, its delay and the `offset` add up to.
+    pub fn push(
+        &mut self,
+        (slots, words): (&Slots, &Words),
+        (fired, weights): (&Column<Step>, &Column<f64>),
+        spikes: &[PresynapticSpike],
+        offset: Step,
+    ) {
         let receptor = self.receptor as u32;
         for (part, slots) in slots.by_part() {
             let source = spikes[part.spike as usize].source;

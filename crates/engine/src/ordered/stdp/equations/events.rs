@@ -139,7 +139,12 @@ impl PlasticSynapses {
                 });
                 let coming = targets.coming + self.axonal_steps;
                 match &mut self.in_order {
-                    Some(queue) => queue.push(batch, spikes, self.input_lag.wrapping_sub(coming)),
+                    Some(queue) => queue.push(
+                        (&batch.slots, &batch.words),
+                        (&batch.fired, &batch.weights),
+                        spikes,
+                        self.input_lag.wrapping_sub(coming),
+                    ),
                     None => self.pass_on(batch, coming, pass_on),
                 }
             }
