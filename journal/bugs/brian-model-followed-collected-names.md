@@ -10,4 +10,4 @@
 
 **Test.** `test_neither_hash_seeds_nor_garbage_reach_a_model` and `test_objects_whose_order_matters_keep_that_of_brians_names` in `tests/brian/test_reruns.py`.
 
-**Cost.** One garbage collection for each `run`, as in Brian.
+**Cost.** One garbage collection for the first `run` of a network. One for each `run`, as in Brian, tripled the script's time for 30 short runs.

@@ -1,5 +1,6 @@
 """The model is a function of the script and its seed, and so is the noise."""
 
+import gc
 import os
 import subprocess
 import sys
@@ -77,6 +78,13 @@ def test_a_store_says_how_to_get_brians_times(first_ms: int, noise: str) -> None
     assert (results.spikes().times + origin_ms)[-len(times) :] == pytest.approx(times)
     assert first_ms - origin_ms == pytest.approx(25.8 if noise else 5.2 if first_ms == 23 else 0.1, abs=0.11)
     assert len(results.samples("v_in_trace").values)
+
+
+def test_only_the_first_run_of_a_network_collects_garbage(monkeypatch: pytest.MonkeyPatch) -> None:
+    collections: list[None] = []
+    monkeypatch.setattr(gc, "collect", lambda: collections.append(None))
+    run_script("G = NeuronGroup(1, 'v : 1', threshold='True'); net = Network(G)" + "; net.run(1*ms)" * 3)
+    assert len(collections) == 1
 
 
 def input_with(change: str, before: str = "") -> list[float]:

@@ -8,8 +8,10 @@ would have if only the objects that are still in use had ever been made.
 from __future__ import annotations
 
 import gc
+from functools import lru_cache
 from itertools import count
 from typing import Any, NamedTuple
+from uuid import UUID
 
 from brian2 import BrianObject
 from brian2.core.names import Nameable, find_name
@@ -50,6 +52,15 @@ def name_objects(objects: list[Any], *, is_kept: bool) -> dict[str, str]:
 
     A store that `is_kept` has to fit the next launch, and gets the lasting names. Any other gets Brian's.
     """
+    lasting = _lasting_names(frozenset(it.id for it in objects))
+    for it in objects:
+        it._name_in_model = lasting[it.id] if is_kept and _is_numbered(it) else it.name
+    return {it.name: lasting[it.id] for it in objects}
+
+
+@lru_cache(maxsize=8)
+def _lasting_names(ids: frozenset[UUID]) -> dict[UUID, str]:
+    """Return those of some objects. A network that runs again keeps them, which spares a collection."""
     gc.collect()
     # An object whose arguments were refused has no name.
     in_use = sorted(
@@ -66,9 +77,7 @@ def name_objects(objects: list[Any], *, is_kept: bool) -> dict[str, str]:
         lasting[it.id] = find_name(numbered.get(owner, "") + name.removeprefix(owner), taken)
         if _is_numbered(it):
             taken.add(numbered.setdefault(it.name, lasting[it.id]))
-    for it in objects:
-        it._name_in_model = lasting[it.id] if is_kept and _is_numbered(it) else it.name
-    return {it.name: lasting[it.id] for it in objects}
+    return {it: lasting[it] for it in ids}
 
 
 def _origin_of(it: Any) -> _Origin:
