@@ -7,8 +7,7 @@ from typing import Any
 
 import pytest
 
-from .expecting import fails_with, require_no, require_success
-from .lab import execute, python
+from .expecting import fails_with, require_no
 
 
 @pytest.fixture
@@ -44,18 +43,3 @@ def test_a_weight_may_begin_far_below_wmax(nest: Any, most: float) -> None:
     """The step of the sums follows from `Wmax`."""
     with require_no("would be distorted"):
         simulate_one_synapse(nest, synapse_model="stdp_triplet_synapse", weight=1e-3, Wmax=most)
-
-
-@fails_with("duration_ms", 1.5, control=2)
-def test_learnt_weights_are_read_at_any_time_by_a_script_on_a_small_machine(duration_ms: float) -> None:
-    """Between two multiples of `min_delay`, a copy of the network on the script's machine looks ahead."""
-    script = f"""
-        import ranvier.nest as nest
-        nest.setup("stores", threads=1, address="127.0.0.1", launcher=["env", "-u", "SLURM_MEM_PER_NODE"])
-        cells = nest.Create("iaf_psc_exp", 2, {{"I_e": 40_000.0}})
-        nest.Connect(cells, cells, syn_spec={{"synapse_model": "stdp_synapse", "delay": 1.0}})
-        nest.Simulate({duration_ms})
-        assert len(nest.GetConnections().weight) == 4
-    """
-    small = ["env", "SLURM_CPUS_ON_NODE=1", "SLURM_MEM_PER_NODE=1"]
-    require_success(execute(*small, *python(script)), "takes a copy of the network")

@@ -133,3 +133,10 @@ def test_a_bad_value_for_simulated_neurons_is_refused_at_once(nest: Any, model: 
         cells.set(values)
     nest.Simulate(1.0)
     assert cells.get(list(values)) == before
+
+
+def test_a_power_law_synapse_that_runs_away_is_not_told_to_change_a_wmax(nest: Any) -> None:
+    cells = nest.Create("iaf_psc_exp", 2, {"I_e": [700.0, 900.0]})
+    nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_pl_synapse_hom", "weight": 1e-6})
+    with pytest.raises(Exception, match="If such weights are meant, begin with heavier ones"):
+        nest.Simulate(500.0)

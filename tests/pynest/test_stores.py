@@ -94,3 +94,38 @@ def test_workers_run_on_ranvier_and_have_stores_of_their_own(tmp_path: Path, met
     assert stores.pop(Path("out/segment000")) == 16
     assert sorted(stores.values()) == [6, 12]
     assert all(it.parts[1].startswith("worker-") for it in stores)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_learnt_weights_are_read_without_room_for_a_copy(
+    nest: Any, is_stored: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Between two multiples of `min_delay`, the run's own ranks then look ahead."""
+
+    def script(mib: int, store: Path | None) -> Any:
+        nest.ResetKernel()
+        nest.setup(store, threads=1)
+        cells, seen = nest.Create("iaf_psc_exp", 1500), []
+        few, recorder = nest.Create("iaf_psc_exp", 2, {"I_e": [9e3, 4e4]}), nest.Create("weight_recorder")
+        nest.CopyModel("stdp_synapse", "followed", {"weight_recorder": recorder})
+        nest.Connect(cells, cells, syn_spec={"synapse_model": "stdp_synapse", "delay": 3.0})
+        nest.Connect(few, few, syn_spec={"synapse_model": "followed", "delay": 3.0})
+        nest.Simulate(3.0)
+        with monkeypatch.context() as smaller:
+            smaller.setenv("SLURM_CPUS_ON_NODE", "1")
+            smaller.setenv("SLURM_MEM_PER_NODE", str(mib))
+            for current in 5e3, 2e4:
+                few[0].I_e = current
+                nest.Simulate(10.3)
+                seen += [nest.GetConnections(few).weight, few.V_m, recorder.events["weights"].tolist()]
+                nest.GetConnections(few[1]).weight = current / 1e3
+            assert any(tmp_path.glob("*-ahead")) == bool(store)
+            nest.Simulate(3.4)
+            seen += [nest.GetConnections(few).weight, nest.get_run().digest]
+        nest.ResetKernel()
+        return seen
+
+    expected = script(2000, None)
+    assert script(20, tmp_path if is_stored else None) == expected
+    stores = [(Path(it["store"]).name, it["state"]) for it in rv.list_runs(tmp_path)]
+    assert stores == [("segment000", "finished")] * is_stored

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from ranvier._fronts import segments
-from ranvier.errors import ModelError
+from ranvier.errors import ModelError, RunError
 from ranvier.nest._catalog import Role
 from ranvier.nest._differences import Difference
 from ranvier.nest._errors import NESTErrors, UnknownKey, Unsupported, UnsupportedNow, refuse, unknown
@@ -88,6 +88,8 @@ _FACTS: dict[str, Any] = {
     "rng_types": ("mt19937_64",),
     "stimulation_backends": (),
 }
+
+_LARGER_WMAX = "give a larger Wmax"
 
 
 class Kernel:
@@ -277,6 +279,9 @@ class Kernel:
             self._failure = error
             if isinstance(error, ModelError):
                 raise NESTErrors.BadProperty(error.message) from None
+            if isinstance(error, RunError) and error.message.endswith(_LARGER_WMAX):
+                # Only a stdp_pl_synapse_hom runs away, and in NEST that has no Wmax.
+                raise RunError(error.message.replace(_LARGER_WMAX, "begin with heavier ones")) from None
             raise
 
     @contextmanager

@@ -6,6 +6,7 @@ again on a model that has them from the start, where they do nothing.
 
 from __future__ import annotations
 
+import atexit
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -21,6 +22,7 @@ from ranvier._clock import Clock
 from ranvier._fronts import beyond_wmax, segments
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
+from ranvier.catalog import remove
 from ranvier.errors import ModelError, RanvierError
 from ranvier.model import Model
 from ranvier.nest import _coupling, _dopamine, _installed, _short_term
@@ -79,19 +81,30 @@ class Ranks:
         self, dt: float, store: str | None, options: dict[str, Any], earlier: Simulation | None
     ) -> None:
         self._dt, self._store, self._options = dt, store, options
-        self.simulation = earlier
+        self._simulation = earlier
         self._tree: Tree = {"name": "NEST", "dt": dt, "populations": [], "projections": []}
         self._lists = Lists()
         self._history: list[Callable[[Simulation], Any]] = []
         # Whether the simulation has all of the tree and of the history, and whether it has ever had any.
         self._is_current = self.has_begun = False
         self._step = self._starts = 0
+        self._begun_with = Model()
         # A fork that goes a few steps further, and whether it has begun at the present step.
         self._scout: Simulation | None = None
         self.is_looking_ahead = False
+        # If this machine has no room for that fork, the step at which `look_ahead` has last ended, and the
+        # run that the simulation has left to be the fork itself.
+        self._ahead_on_own_ranks: int | None = None
+        self._left: Run | None = None
         # A copy that stays behind, for forks from the past, and the place in the history at which it goes on.
         self._trailer: Simulation | None = None
         self._trailed = 0
+
+    @property
+    def simulation(self) -> Simulation | None:
+        """The one of the script's network, at the present step."""
+        self._come_back()
+        return self._simulation
 
     def extend(self, populations: list[Tree], projections: list[Tree], lists: Lists) -> None:
         """Add to the model."""
@@ -151,9 +164,10 @@ class Ranks:
         store = (
             f"{self._store}-from-{self._step * self._dt:.15g}ms" if self._store and digest else self._store
         )
-        self.simulation = segments.begin(self._first_model(), store, self._options, self.simulation)
+        earlier, self._begun_with = self.simulation, self._first_model()
+        self._simulation = simulation = segments.begin(self._begun_with.copy(), store, self._options, earlier)
         for action in self._history:
-            action(self.simulation)
+            action(simulation)
         self._is_current = self.has_begun = True
         self._starts += 1
         self._dismiss_trailer()
@@ -236,17 +250,56 @@ class Ranks:
 
     def look_ahead(self, until: int) -> None:
         """Have `weights` tell those of a later step, until the next `advance`. That changes nothing."""
-        try:
-            assert self.simulation
-            scout = self._fork(self.results(), self.simulation.model)
-            scout.advance(until * self._dt - scout.time)
-        except RanvierError as error:
+        if self._ahead_on_own_ranks is None:
+            try:
+                assert self.simulation
+                scout = self._fork(self.results(), self.simulation.model)
+                scout.advance(until * self._dt - scout.time)
+            except RanvierError as error:
+                self.dismiss_copies()
+                if "does not fit in memory" not in error.message:
+                    raise UnsupportedNow(
+                        "reading learnt weights between two multiples of min_delay takes a copy of the "
+                        f"network on this machine, which failed ({error.message}); "
+                        "simulate up to such a multiple first"
+                    ) from error
+                self._ahead_on_own_ranks = until
+        else:
             self.dismiss_copies()
-            raise UnsupportedNow(
-                "reading learnt weights between two multiples of min_delay takes a copy of the network "
-                f"on this machine, which failed ({error.message}); simulate up to such a multiple first"
-            ) from error
+            self._come_back()
+            self._ahead_on_own_ranks = until
         self.is_looking_ahead = True
+
+    def _ahead(self) -> Simulation:
+        """Return the fork that looks ahead. The run's own ranks stay that until the run is needed again."""
+        if self._scout:
+            return self._scout
+        assert self._simulation
+        assert self._ahead_on_own_ranks
+        if not self._left:
+            run, model = self.results(), self._simulation.model.copy()
+            # All machines have to reach it.
+            store = self._store and f"{self._store}-ahead"
+            segments.begin(
+                model, store, self._options | {"start_from": run, "overwrite": bool(store)}, self._simulation
+            )
+            self._left = run
+            atexit.register(self._come_back)
+            self._take_to(self._simulation, self._ahead_on_own_ranks)
+        return self._simulation
+
+    def _come_back(self) -> None:
+        """Have ranks that have looked ahead resume their own run, and delete the fork."""
+        if not (self._left and self._simulation) or self._simulation._session.is_inherited:
+            return
+        run, self._left = self._left, None
+        atexit.unregister(self._come_back)
+        segments.begin(self._begun_with.copy(), run.store, self._options, self._simulation)
+        for action in self._history:
+            action(self._simulation)
+        if self._store:
+            # The fork is the first of these. Any other run in that store is not ours to delete.
+            remove(store := f"{self._store}-ahead", retired=remove(store)[:1])
 
     def fire_marked(self, spikes: Iterable[tuple[str, Ints, Ints]]) -> Mark:
         """Call `fire` with each of these, and return what `instead` needs to leave them out."""
@@ -330,7 +383,7 @@ class Ranks:
 
     def weights(self, choice: Any) -> tuple[NDArray[np.uint32], NDArray[np.uint32], Floats, Floats]:
         """Return the sources, the targets, the weights and the delays of the chosen synapses."""
-        simulation = self._scout if self.is_looking_ahead else self.simulation
+        simulation = self._ahead() if self.is_looking_ahead else self.simulation
         assert simulation
         return simulation._call(lambda it: it.get(_native.Query.weights(choice))).synapses(self._dt)
 
@@ -341,8 +394,7 @@ class Ranks:
 
     def results_ahead(self) -> Run:
         """The same for the steps of `look_ahead`."""
-        assert self._scout
-        return self._scout.results
+        return self._ahead().results
 
     def count_spikes(self, through: int) -> int:
         """Return the number of all spikes through a step. The store knows that only at its commits."""
