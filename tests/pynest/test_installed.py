@@ -317,7 +317,7 @@ ACTIVE += [
         "active",
         "V_m : 1\ngain : 1\nn : 1 (shared)",
         params={"E": 20},
-        update="n += 1; gain = 1e3 if E == 20 else 0.5\nV_m = n + V_m*gain",
+        update="n += 1; gain = (1e3 if\nE == 20 else 0.5)\nV_m = n + V_m*gain",
         threshold="n > 0",
     ),
 ]
@@ -367,3 +367,13 @@ def test_the_names_of_a_synapse_mean_nothing(nest: Any) -> None:
     with pytest.raises(nest.Unsupported, match="a new tau_minus_triplet"):
         cell.tau_minus_triplet = 50.0
     nest.Simulate(2.0)
+
+
+def test_a_parameter_at_the_end_of_a_long_equation_can_change(nest: Any) -> None:
+    keys: Any = {"params": {"slope": 1}, "initial": "x = slope"}
+    nest.Install(rv.NeuronModel("long", "dx/dt = 0*x +\n slope : 1", **keys))
+    cell = nest.Create("long")
+    nest.Simulate(1.0)
+    cell.slope = 3.0
+    nest.Simulate(1.0)
+    assert cell.x == pytest.approx(5)

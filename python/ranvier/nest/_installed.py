@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -30,9 +30,10 @@ EXISTS = "exists_"
 _LATE = "_created_late"
 # The texts of a synapse model whose parameters cannot change during a run.
 _OF_THE_STATE = "equations", "weights", "initial", "pairing_times", "post_update", "post_event", "post_delays"
-_DECLARATION = re.compile(r"(?m)(?:^|(?<=;))[ \t]*(\w+)\s*:([^;\n]*)")
-_DERIVATIVE = re.compile(r"(?m)(?:^|(?<=;))(\s*d[\w\[\]]+\s*/\s*dt\s*=)([^:]*):")
-_STATEMENT = re.compile(r"(?m)(?:^|(?<=;))[ \t]*([\w\[\]]+)\s*([-+*/%]*)=([^;\n]*)")
+# Each of these matches one whole line of `_one_to_a_line`.
+_DECLARATION = re.compile(r"(?m)^(\w+) *:(.*)")
+_DERIVATIVE = re.compile(r"(?m)^(d[\w\[\]]+ */ *dt *=)([^:]*):")
+_STATEMENT = re.compile(r"(?m)^([\w\[\]]+) *([-+*/%]*)=(?!=)(.*)")
 
 
 @dataclass(frozen=True)
@@ -57,16 +58,21 @@ class Installed:
         return param in names_in(self.definition, _OF_THE_STATE)
 
     @cached_property
+    def _equations(self) -> str:
+        """Its equations, each of which ends with its unit."""
+        return _one_to_a_line(self.definition["equations"], lambda before, _: ":" in before)
+
+    @cached_property
     def only_of_initial(self) -> frozenset[str]:
         """The parameters that nothing but `initial` reads, which a running model takes no new values of."""
-        texts = self.definition | {"equations": _DECLARATION.sub("", self.definition["equations"])}
+        texts = self.definition | {"equations": _DECLARATION.sub("", self._equations)}
         others = names_in(texts, texts.keys() - {"initial", "requires"})
         return frozenset(names_in(texts, ["initial"]).intersection(self.params) - others)
 
     @cached_property
     def internals(self) -> frozenset[str]:
         """The `(constant)` variables that `initial` works out. They follow the parameters, as in NESTML."""
-        declared = _DECLARATION.findall(_code(self.definition["equations"]))
+        declared = _DECLARATION.findall(self._equations)
         return self.computed.intersection(name for name, unit in declared if "constant" in unit)
 
     @cached_property
@@ -92,7 +98,7 @@ class Installed:
     def late(self) -> Tree:
         """Return the definition of neurons that neither change nor fire until `EXISTS` is 1."""
         model = self.definition | {"params": self.definition.get("params", {}) | {EXISTS: 0}}
-        model["equations"] = _DERIVATIVE.sub(rf"\1 {EXISTS}*(\2):", _code(model["equations"]))
+        model["equations"] = _DERIVATIVE.sub(rf"\1 {EXISTS}*(\2):", self._equations)
 
         def held(statement: re.Match[str]) -> str:
             target, operator, value = statement.groups()
@@ -101,7 +107,9 @@ class Installed:
             )
 
         if "update" in model:
-            model["update"] = _STATEMENT.sub(held, _code(model["update"]))
+            model["update"] = _STATEMENT.sub(
+                held, _one_to_a_line(model["update"], lambda _, piece: _STATEMENT.match(piece))
+            )
         if "threshold" in model:
             model["threshold"] = f"({_code(model['threshold']).strip()}) and {EXISTS} > 0"
         return model
@@ -142,6 +150,17 @@ def names_in(definition: Mapping[str, Any], keys: Iterable[str]) -> set[str]:
     values = [definition.get(it, "") for it in keys]
     texts = [it for value in values for it in (value.values() if isinstance(value, dict) else [value])]
     return {word for it in texts for word in re.findall(r"\w+", _code(str(it)))}
+
+
+def _one_to_a_line(text: str, is_new: Callable[[str, str], object]) -> str:
+    """Give each statement one line. `is_new` gets the last line and a piece, and tells if that is the next."""
+    lines: list[str] = []
+    for piece in filter(None, map(str.strip, re.split("[;\n]", _code(text)))):
+        if not lines or is_new(lines[-1], piece):
+            lines.append(piece)
+        else:
+            lines[-1] += f" {piece}"
+    return "\n".join(lines)
 
 
 def _code(text: str) -> str:
