@@ -153,7 +153,7 @@ def names_in(definition: Mapping[str, Any], keys: Iterable[str]) -> set[str]:
 
 
 def _one_to_a_line(text: str, is_new: Callable[[str, str], object]) -> str:
-    """Give each statement one line. `is_new` gets the last line and a piece, and tells if that is the next."""
+    """Give each statement one line. `is_new` tells from the last line and a piece if that is the next."""
     lines: list[str] = []
     for piece in filter(None, map(str.strip, re.split("[;\n]", _code(text)))):
         if not lines or is_new(lines[-1], piece):
