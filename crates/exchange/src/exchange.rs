@@ -204,9 +204,9 @@ impl Exchange {
         self.values.subscribe(sources, &mut self.frames.closed);
     }
 
-    /// How many ranks have yet to say which values they want. Once one has, [publish](Self::publish_values) them.
-    pub fn missing_subscriptions(&self) -> usize {
-        self.values.missing_subscriptions()
+    /// How often other ranks have asked for values. Whenever that grows, [publish](Self::publish_values) them.
+    pub fn requests_for_values(&self) -> u64 {
+        self.values.requests()
     }
 
     /// Declares the rank's values final `through` a step. `read` is asked to append those of a variable, a step and some neurons
@@ -255,7 +255,7 @@ impl Exchange {
             return self.pace.hear(from, report).map_err(refused);
         }
         if self.copies.handle(from, frame).map_err(refused)?
-            || self.values.handle(from, frame).map_err(refused)?
+            || self.values.handle(from, frame, &mut self.frames.closed).map_err(refused)?
         {
             return Ok(());
         }

@@ -16,6 +16,8 @@ const MARK: [u8; 5] = [0xfd, 0xff, 0xff, 0xff, 0x0f];
 const MORE_OF_SUBSCRIPTION: u8 = 0;
 const END_OF_SUBSCRIPTION: u8 = 1;
 const VALUES: u8 = 2;
+const END_OF_LOT: u8 = 3;
+const RECEIPT: u8 = 4;
 
 /// The indices of some source variables, each with the neurons whose values are wanted. Both ascend.
 pub type Subscription = Vec<(usize, Vec<NeuronId>)>;
@@ -38,6 +40,9 @@ pub enum ValueFrame<'a> {
         position: Position,
         values: &'a [[u8; 8]],
     },
+    /// The sender has more of the values in flight, and holds them back until it has a receipt for those so far.
+    EndOfLot,
+    Receipt,
 }
 
 impl<'a> ValueFrame<'a> {
@@ -49,6 +54,8 @@ impl<'a> ValueFrame<'a> {
             Some((&MORE_OF_SUBSCRIPTION, piece)) => Ok(Some(Self::Subscription { piece, is_last: false })),
             Some((&END_OF_SUBSCRIPTION, piece)) => Ok(Some(Self::Subscription { piece, is_last: true })),
             Some((&VALUES, body)) => Self::read_values(body).map(Some).ok_or(Violation::Malformed),
+            Some((&END_OF_LOT, [])) => Ok(Some(Self::EndOfLot)),
+            Some((&RECEIPT, [])) => Ok(Some(Self::Receipt)),
             _ => Err(Violation::Malformed),
         }
     }
@@ -75,6 +82,14 @@ pub fn begin_values(frame: &mut BytesMut, position: Position) {
 pub fn append_values(frame: &mut BytesMut, values: &[f64]) {
     const { assert!(cfg!(target_endian = "little")) };
     frame.put_slice(bytemuck::cast_slice(values));
+}
+
+pub fn end_of_lot() -> Bytes {
+    [&MARK[..], &[END_OF_LOT]].concat().into()
+}
+
+pub fn receipt() -> Bytes {
+    [&MARK[..], &[RECEIPT]].concat().into()
 }
 
 /// The frames that carry a `subscription`. Each neuron is written as the number that are skipped before it, which mostly takes a byte.

@@ -10,6 +10,9 @@
 //!     | <--- the values of each further period --- |
 //! ```
 //!
+//! The values in flight are those of the longest delay, and each receiver needs its own copy. So the sender cuts them into
+//! *lots* if they are many, and makes the next lot for a receiver only when it has a receipt for the last.
+//!
 //! Values are never forwarded, so a rank holds only those that it reads.
 
 mod frame;
@@ -27,6 +30,9 @@ use self::inlet::ValueInlet;
 use self::outlet::ValueOutlet;
 use crate::wire::Violation;
 
+/// The lots that are on their way to all receivers take so much together, unless single steps are larger.
+const BYTES_IN_LOTS: usize = 4 << 20;
+
 /// All of one rank's channels for values, in one epoch.
 pub struct ValueChannels {
     start: Step,
@@ -34,6 +40,8 @@ pub struct ValueChannels {
     /// Both ascend by peer.
     inlets: Vec<ValueInlet>,
     outlets: Vec<ValueOutlet>,
+    /// See [`Self::requests`].
+    requests: u64,
     /// Working space for the values that are read from the engine.
     read: Vec<f64>,
 }
@@ -58,6 +66,7 @@ impl ValueChannels {
             variables: network.source_variables().into_iter().map(variable).collect(),
             inlets: inbound.into_iter().map(ValueInlet::new).collect(),
             outlets: outbound.into_iter().map(|route| ValueOutlet::new(route, start)).collect(),
+            requests: 0,
             read: Vec::new(),
         }
     }
@@ -85,13 +94,19 @@ impl ValueChannels {
 
     /// Takes in a `frame` if it belongs to these channels, and says whether it does.
     #[inline]
-    pub fn handle(&mut self, from: Rank, frame: &[u8]) -> Result<bool, Violation> {
+    pub fn handle(
+        &mut self,
+        from: Rank,
+        frame: &[u8],
+        replies: &mut VecDeque<(Rank, Bytes)>,
+    ) -> Result<bool, Violation> {
         let Some(frame) = ValueFrame::read(frame)? else { return Ok(false) };
         let unknown = |_| Violation::UnknownChannel(VALUE_CHANNEL);
         match frame {
             ValueFrame::Subscription { piece, is_last } => {
                 let place = self.outlets.binary_search_by_key(&from, |it| it.route.peer).map_err(unknown)?;
                 self.outlets[place].handle(piece, is_last, &self.variables)?;
+                self.requests += u64::from(is_last);
                 if self.outlets[place].is_unwanted() {
                     self.outlets.remove(place);
                 }
@@ -99,6 +114,15 @@ impl ValueChannels {
             ValueFrame::Values { position, values } => {
                 let place = self.inlets.binary_search_by_key(&from, |it| it.route.peer).map_err(unknown)?;
                 self.inlets[place].handle(position, values)?;
+            }
+            ValueFrame::EndOfLot => {
+                self.inlets.binary_search_by_key(&from, |it| it.route.peer).map_err(unknown)?;
+                replies.push_back((from, frame::receipt()));
+            }
+            ValueFrame::Receipt => {
+                let place = self.outlets.binary_search_by_key(&from, |it| it.route.peer).map_err(unknown)?;
+                self.outlets[place].handle_receipt()?;
+                self.requests += 1;
             }
         }
         Ok(true)
@@ -111,7 +135,9 @@ impl ValueChannels {
         mut read: impl FnMut(usize, Step, &[NeuronId], &mut Vec<f64>),
         frames: &mut VecDeque<(Rank, Bytes)>,
     ) -> usize {
-        let publish = |outlet: &mut ValueOutlet| outlet.publish(through, &mut read, &mut self.read, frames);
+        let lot_bytes = BYTES_IN_LOTS / self.outlets.len().max(1);
+        let publish =
+            |outlet: &mut ValueOutlet| outlet.publish(through, lot_bytes, &mut read, &mut self.read, frames);
         self.outlets.iter_mut().map(publish).sum()
     }
 
@@ -129,9 +155,9 @@ impl ValueChannels {
         unserved.map(|outlet| (self.start, outlet.route.peer)).chain(inlets)
     }
 
-    /// How many receivers have yet to say what they want.
-    pub fn missing_subscriptions(&self) -> usize {
-        self.outlets.iter().filter(|outlet| !outlet.is_subscribed()).count()
+    /// How many subscriptions and receipts have come.
+    pub fn requests(&self) -> u64 {
+        self.requests
     }
 
     /// Those of all outlets.

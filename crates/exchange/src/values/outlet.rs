@@ -22,6 +22,10 @@ pub struct ValueOutlet {
     message: Vec<u8>,
     /// `None` until then.
     wanted: Option<Vec<WantedValues>>,
+    /// The step at which the epoch begins. The values up to it are those in flight.
+    start: Step,
+    /// It has sent a lot of those, and does not know yet that they have arrived.
+    awaits_receipt: bool,
     /// The first step whose values have not been read.
     next_step: Step,
     /// The open frame goes once it has the values of this step.
@@ -39,7 +43,12 @@ struct WantedValues {
 
 impl ValueOutlet {
     pub fn new(route: ValueRoute, start: Step) -> Self {
-        Self { route, message: Vec::new(), wanted: None, next_step: 0, due: start, open: BytesMut::new() }
+        let (message, wanted, open) = Default::default();
+        Self { route, message, wanted, start, awaits_receipt: false, next_step: 0, due: start, open }
+    }
+
+    pub fn handle_receipt(&mut self) -> Result<(), Violation> {
+        std::mem::take(&mut self.awaits_receipt).then_some(()).ok_or(Violation::OutOfSequence(VALUE_CHANNEL))
     }
 
     /// Takes in a `piece` of the subscription.
@@ -66,7 +75,7 @@ impl ValueOutlet {
         Ok(())
     }
 
-    pub fn is_subscribed(&self) -> bool {
+    fn is_subscribed(&self) -> bool {
         self.wanted.is_some()
     }
 
@@ -80,15 +89,22 @@ impl ValueOutlet {
     }
 
     /// Has the wanted values `through` a step `read` into `scratch`, and closes any frame that is full or due. Gives their size.
+    /// Of the values in flight it reads only the steps that fit into `lot_bytes`, and at least one.
     pub fn publish(
         &mut self,
-        through: Step,
+        mut through: Step,
+        lot_bytes: usize,
         read: &mut impl FnMut(usize, Step, &[NeuronId], &mut Vec<f64>),
         scratch: &mut Vec<f64>,
         frames: &mut VecDeque<(Rank, Bytes)>,
     ) -> usize {
-        let Some(wanted) = self.wanted.as_ref().filter(|_| self.next_step <= through) else { return 0 };
+        let is_ready = self.next_step <= through && !self.awaits_receipt;
+        let Some(wanted) = self.wanted.as_ref().filter(|_| is_ready) else { return 0 };
         let step_bytes = size_of::<f64>() * wanted.iter().map(|it| it.neurons.len()).sum::<usize>();
+        let last_of_lot = self.next_step.saturating_add((lot_bytes / step_bytes.max(1)).max(1) as Step - 1);
+        if last_of_lot < through.min(self.start) {
+            (through, self.awaits_receipt) = (last_of_lot, true);
+        }
         let most_bytes = step_bytes * (through + 1 - self.next_step) as usize;
         // The rest is for the heads of the frames.
         self.open.reserve(most_bytes + most_bytes / 1024 + 32);
@@ -103,7 +119,10 @@ impl ValueOutlet {
             bytes += size_of_val(&scratch[..]);
             self.next_step += 1;
         }
-        if self.has_published(self.due) {
+        if self.awaits_receipt {
+            self.close(frames);
+            frames.push_back((self.route.peer, frame::end_of_lot()));
+        } else if self.has_published(self.due) {
             self.close(frames);
             self.due = multiple_after(through, self.route.period);
         }

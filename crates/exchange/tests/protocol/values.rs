@@ -244,8 +244,12 @@ fn a_subscription_and_a_step_that_fill_many_frames_arrive_whole() {
     let sources = [Vec::from_iter((5..2_500_000).step_by(2))];
     let [mut sender, mut receiver] = pair(&sources[0]);
     assert!(pass((1, &mut receiver), &mut sender) > 1);
-    sender.publish_values(START, read);
-    assert!(pass((0, &mut sender), &mut receiver) > 4 * 9);
+    let mut frames = 0;
+    while sender.publish_values(START, read) {
+        frames += pass((0, &mut sender), &mut receiver);
+        pass((1, &mut receiver), &mut sender);
+    }
+    assert!(frames > 4 * 9);
     let mut count = 0;
     receiver.take_values(START, |values| count += keys(&sources, values).len());
     assert_eq!((count, receiver.horizon()), (4 * sources[0].len(), START + 4));
@@ -273,7 +277,7 @@ fn a_wrong_frame_is_refused_and_nothing_of_it_is_used() {
         (&[1, 1, 0, 1, 4], Violation::ForeignValues),
         (&[1, 1, 1, 1, 6], Violation::ForeignValues),
         (&[1, 1, 0, 2, 6], Violation::Malformed),
-        (&[3], Violation::Malformed),
+        (&[5], Violation::Malformed),
     ];
     for (body, violation) in wrong_subscriptions {
         assert_eq!(sender.handle(1, &[&MARK, body].concat()).unwrap_err().violation, violation);
@@ -281,4 +285,30 @@ fn a_wrong_frame_is_refused_and_nothing_of_it_is_used() {
     let right = sent(&mut receiver).remove(0);
     sender.handle(1, &right).unwrap();
     assert_eq!(sender.handle(1, &right).unwrap_err().violation, Violation::OutOfSequence(channel));
+}
+
+#[test]
+fn the_values_in_flight_are_copied_for_many_readers_only_as_fast_as_those_take_them() {
+    let (start, sources) = (500, [Vec::from_iter(0..2000)]);
+    let mut network = network(&[2000, 10], &[(0, 1, 400)]);
+    network.projections[0].source_variables = vec!["V_m".into()];
+    let route = |peer| ValueRoute { peer, neurons: vec![0..1000, 1000..2000], lookahead: 401, period: 100 };
+    let with = |routes| Exchange::new(&network, routes, start);
+    let mut sender = with(Routes { outbound_values: (1..=10).map(route).collect(), ..Routes::default() });
+    let mut readers = [(); 10].map(|()| with(Routes { inbound_values: vec![route(0)], ..Routes::default() }));
+    readers.iter_mut().for_each(|reader| reader.subscribe(&sources));
+    let mut count = 0;
+    while sender.horizon() == start {
+        let requests = sender.requests_for_values();
+        (1..).zip(&mut readers).for_each(|reader| _ = pass(reader, &mut sender));
+        assert_eq!(sender.requests_for_values(), requests + 10);
+        assert!(sender.publish_values(start, read) && !sender.publish_values(start, read));
+        let frames = Vec::from_iter(from_fn(|| sender.poll_transmit()));
+        assert!(frames.iter().map(|(_, frame)| frame.len()).sum::<usize>() < 5 << 20);
+        frames.iter().for_each(|(to, frame)| readers[*to as usize - 1].handle(0, frame).unwrap());
+    }
+    for reader in &mut readers {
+        reader.take_values(start, |values| count += keys(&sources, values).len());
+    }
+    assert_eq!(count, 10 * 401 * 2000);
 }

@@ -154,7 +154,7 @@ fn serve(
     watch: &WatchHandle,
 ) {
     let bounds = |exchange: &Exchange| {
-        (exchange.horizon(), exchange.pace().others(), exchange.lacking(), exchange.missing_subscriptions())
+        (exchange.horizon(), exchange.pace().others(), exchange.lacking(), exchange.requests_for_values())
     };
     let mut latest = bounds(&lock(links.exchange));
     while !shared.is_stopped.load(Acquire) {

@@ -27,7 +27,7 @@ pub fn value_bytes(network: &Network, machine: &Machine, values: f64) -> u64 {
         return 0;
     }
     let bytes = values * size_of::<f64>() as f64;
-    // An epoch begins with all values in flight, as frames at the sender and in the queue of the receiver.
+    // An epoch begins with all values in flight, which wait in the receiver's queue. Senders make them a few MiB at a time.
     let memory_steps = network.source_variables().iter().map(|it| it.memory_steps).max().unwrap_or(0);
     // Unlike a spike, a value waits in one buffer only.
     waiting_bytes(machine, bytes / COPIES) + (2.0 * bytes * f64::from(memory_steps + 1)) as u64
