@@ -12,12 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Member, Settings};
 
-/// Whether a run can have such epochs. If not, ranks keep no spikes, and each failure takes all of them back to the last commit.
-///
-/// Under MPI a lost rank ends the job. A coupled neuron does not follow from its last saved state and the spikes since. It would
-/// also take its sources' values of every step, which are too many to keep: see `journal/values-between-ranks.md`.
-pub(crate) fn keeps_work_after_a_loss(settings: &Settings, network: &Network) -> bool {
-    settings.carrier != Carrier::Mpi && !network.is_coupled()
+impl Settings {
+    /// Whether a run can have such epochs. If not, ranks keep no spikes, and each failure takes all of them back to the last commit.
+    ///
+    /// Under MPI a lost rank ends the job. A coupled neuron does not follow from its last saved state and the spikes since. It would
+    /// also take its sources' values of every step, which are too many to keep: see `journal/values-between-ranks.md`.
+    pub fn keeps_work_after_a_loss(&self, network: &Network) -> bool {
+        self.carrier != Carrier::Mpi && !network.is_coupled()
+    }
 }
 
 /// What the record of such an epoch adds.

@@ -6,21 +6,17 @@
 #![expect(unsafe_code, reason = "an allocator hands out raw memory")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
-use std::fs::File;
 use std::io;
-use std::num::NonZeroUsize;
-use std::ptr::{self, NonNull};
+use std::path::Path;
+use std::ptr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use dlmalloc::Dlmalloc;
-use nix::sys::mman::{MapFlags, MmapAdvise, ProtFlags, madvise, mmap};
 
-/// The addresses that are reserved for the heap. The file grows only as far as they are used.
-const MAPPED_BYTES: usize = 1 << 42;
-/// The file grows by multiples of this.
-const GROWTH_BYTES: usize = 4 << 20;
+use self::growth::{Extents, GROWTH_BYTES, Growth};
+
+mod growth;
 
 /// The allocator. Declare it as the program's `#[global_allocator]`.
 #[derive(Default)]
@@ -30,15 +26,8 @@ pub struct PagedHeap {
 }
 
 struct Mapping {
-    start: usize,
-    heap: Mutex<Dlmalloc<GrowingFile>>,
-}
-
-/// Gives `dlmalloc` consecutive parts of the mapped file, and takes none back.
-struct GrowingFile {
-    file: File,
-    start: usize,
-    len: Cell<usize>,
+    extents: Arc<Extents>,
+    heap: Mutex<Dlmalloc<Growth>>,
 }
 
 impl PagedHeap {
@@ -47,17 +36,13 @@ impl PagedHeap {
         Self { is_open: AtomicBool::new(false), mapping: OnceLock::new() }
     }
 
-    /// From now on all new blocks lie in a file. `create` gives that, empty and known to nobody else, the first time.
-    pub fn open(&self, create: impl FnOnce() -> io::Result<File>) -> io::Result<()> {
+    /// From now on all new blocks lie in files without a name, in the `folder` of the first call that succeeds.
+    pub fn open(&self, folder: &Path) -> io::Result<()> {
         if self.mapping.get().is_none() {
-            let (file, len) = (create()?, NonZeroUsize::new(MAPPED_BYTES).expect("it is a constant"));
-            let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
-            // SAFETY: the kernel chooses free addresses, and only this mapping uses the file.
-            let start = unsafe { mmap(None, len, access, MapFlags::MAP_SHARED, &file, 0) }?;
-            let start = start.as_ptr().expose_provenance();
-            let mut heap = Dlmalloc::new_with_allocator(GrowingFile { file, start, len: Cell::new(0) });
+            let extents = Arc::new(Extents::new());
+            let mut heap = Dlmalloc::new_with_allocator(Growth::new(folder, extents.clone())?);
             heap.set_granularity(GROWTH_BYTES);
-            _ = self.mapping.set(Mapping { start, heap: Mutex::new(heap) });
+            _ = self.mapping.set(Mapping { extents, heap: Mutex::new(heap) });
         }
         self.is_open.store(true, Ordering::Relaxed);
         Ok(())
@@ -70,11 +55,7 @@ impl PagedHeap {
 
     /// Leaves the heap's pages to the kernel's cache, so that they count as the process's memory only once it uses them again.
     pub fn release_pages(&self) {
-        let Some(mapping) = self.mapping.get() else { return };
-        let len = mapping.lock().allocator().len.get();
-        let start = NonNull::new(ptr::with_exposed_provenance_mut(mapping.start)).expect("it is mapped");
-        // SAFETY: the mapping is shared with a file, so this advice leaves its contents alone.
-        let _refused = unsafe { madvise(start, len, MmapAdvise::MADV_DONTNEED) };
+        self.mapping.get().into_iter().for_each(|mapping| mapping.extents.release_pages());
     }
 
     #[inline]
@@ -84,12 +65,12 @@ impl PagedHeap {
 
     #[inline]
     fn mapping_of(&self, block: *mut u8) -> Option<&Mapping> {
-        self.mapping.get().filter(|mapping| block.addr().wrapping_sub(mapping.start) < MAPPED_BYTES)
+        self.mapping.get().filter(|mapping| mapping.extents.contains(block.addr()))
     }
 }
 
 impl Mapping {
-    fn lock(&self) -> MutexGuard<'_, Dlmalloc<GrowingFile>> {
+    fn lock(&self) -> MutexGuard<'_, Dlmalloc<Growth>> {
         self.heap.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -146,66 +127,22 @@ unsafe impl GlobalAlloc for PagedHeap {
     }
 }
 
-// SAFETY: the parts that it gives are mapped, lie within the file, and never overlap.
-unsafe impl dlmalloc::Allocator for GrowingFile {
-    fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
-        let at = self.len.get();
-        // The disk's room is taken now. Otherwise a full disk would show as SIGBUS, at some later write.
-        if size > MAPPED_BYTES - at
-            || nix::fcntl::posix_fallocate(&self.file, at as i64, size as i64).is_err()
-        {
-            // The standard library's own message, which follows, would blame the memory.
-            _ = nix::unistd::write(
-                io::stderr(),
-                b"error: TMPDIR has no room for what does not fit in memory\n",
-            );
-            return (ptr::null_mut(), 0, 0);
-        }
-        self.len.set(at + size);
-        (ptr::with_exposed_provenance_mut(self.start + at), size, 0)
-    }
-
-    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
-        ptr::null_mut()
-    }
-
-    fn free_part(&self, _: *mut u8, _: usize, _: usize) -> bool {
-        false
-    }
-
-    fn free(&self, _: *mut u8, _: usize) -> bool {
-        false
-    }
-
-    fn can_release_part(&self, _: u32) -> bool {
-        false
-    }
-
-    fn allocates_zeros(&self) -> bool {
-        true
-    }
-
-    fn page_size(&self) -> usize {
-        1 << 16
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn blocks_keep_their_contents_while_the_heap_opens_releases_its_pages_and_closes() {
-        let (heap, file) = (PagedHeap::new(), tempfile::tempfile().unwrap());
+        let (heap, folder) = (PagedHeap::new(), tempfile::tempdir().unwrap());
         let layout = |size| Layout::from_size_align(size, 64).unwrap();
         // SAFETY: the block is used within its size, and is given back with its layout.
         unsafe {
             let block = heap.alloc(layout(1000));
             block.write_bytes(7, 1000);
-            heap.open(|| file.try_clone()).unwrap();
+            heap.open(folder.path()).unwrap();
             let block = heap.realloc(block, layout(1000), 3 * GROWTH_BYTES);
             assert!(heap.mapping_of(block).is_some() && block.addr().is_multiple_of(64));
-            assert!(file.metadata().unwrap().len() as usize > 3 * GROWTH_BYTES);
+            assert_eq!(folder.path().read_dir().unwrap().count(), 0);
             block.add(1000).write_bytes(7, 3 * GROWTH_BYTES - 1000);
             heap.release_pages();
             heap.close();
@@ -214,10 +151,14 @@ mod tests {
             assert!(std::slice::from_raw_parts(block, 2 * GROWTH_BYTES).iter().all(|&byte| byte == 7));
             heap.dealloc(block, layout(2 * GROWTH_BYTES));
 
-            heap.open(|| unreachable!("it has its file")).unwrap();
+            heap.open(Path::new("it has its folder")).unwrap();
             let zeros = heap.alloc_zeroed(layout(GROWTH_BYTES));
             assert!(std::slice::from_raw_parts(zeros, GROWTH_BYTES).iter().all(|&byte| byte == 0));
-            assert!(heap.alloc(layout(2 * MAPPED_BYTES)).is_null());
+            let large = heap.alloc(layout(5 * GROWTH_BYTES));
+            large.write_bytes(9, 5 * GROWTH_BYTES);
+            assert!(heap.mapping_of(large.add(5 * GROWTH_BYTES - 1)).is_some());
+            assert!(std::slice::from_raw_parts(zeros, GROWTH_BYTES).iter().all(|&byte| byte == 0));
+            assert!(heap.alloc(layout(1 << 60)).is_null());
         }
     }
 }

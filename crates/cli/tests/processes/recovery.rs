@@ -349,28 +349,70 @@ fn too_little_memory(lab: &Lab, machines: usize, options: &str) -> u64 {
     sizes[sizes.partition_point(lacks) - 1]
 }
 
+/// Takes some steps on so many `machines` that one fewer cannot hold the model, and gives the time that all have reached.
+fn barely_fitting(lab: &Lab, machines: usize, ranks: usize) -> (Cluster<'_>, f64) {
+    let options = format!("--window {FOR_EVER_MS} --ranks {ranks}");
+    lab.run("store", 30.0, "");
+    let memory = too_little_memory(lab, machines - 1, &options);
+    let cluster = Cluster::launch(lab, machines, &format!("{options} --memory {memory}"));
+    let mut taken_ms = 0.0;
+    eventually("some steps", || {
+        let all = &lab.status("store")["machines"];
+        taken_ms =
+            (0..machines).map(|it| all[it]["simulated_ms"].as_f64().unwrap_or(0.0)).fold(f64::MAX, f64::min);
+        taken_ms > 50.0
+    });
+    (cluster, taken_ms)
+}
+
+fn assert_saved_by_paging(cluster: Cluster, taken_ms: f64) {
+    let lab = cluster.lab;
+    assert!(cluster.last_epoch().metadata.plan.unwrap().is_paged);
+    assert!(lab.committed_ms("store") >= taken_ms);
+    cluster.compare();
+    assert_same_samples_and_weights(lab);
+    assert_same(lab, "signal STORE mean_V");
+}
+
 #[test]
 fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
     for (machines, survivors, ranks) in [(2, 1, 1), (3, 2, 2), (4, 1, 1)] {
-        let (lab, options) =
-            (Lab::with_model(include_str!("dense.toml")), format!("--window {FOR_EVER_MS} --ranks {ranks}"));
-        lab.run("store", 30.0, "");
-        let memory = too_little_memory(&lab, machines - 1, &options);
-        let mut cluster = Cluster::launch(&lab, machines, &format!("{options} --memory {memory}"));
-        let mut taken_ms = 0.0;
-        eventually("some steps", || {
-            let all = &lab.status("store")["machines"];
-            taken_ms = (0..machines)
-                .map(|it| all[it]["simulated_ms"].as_f64().unwrap_or(0.0))
-                .fold(f64::MAX, f64::min);
-            taken_ms > 50.0
-        });
+        let lab = Lab::with_model(include_str!("dense.toml"));
+        let (mut cluster, taken_ms) = barely_fitting(&lab, machines, ranks);
         cluster.machines.truncate(survivors);
         cluster.stop();
-        assert!(cluster.last_epoch().metadata.plan.unwrap().is_paged);
-        assert!(lab.committed_ms("store") >= taken_ms);
-        cluster.compare();
-        assert_same_samples_and_weights(&lab);
-        assert_same(&lab, "signal STORE mean_V");
+        assert_saved_by_paging(cluster, taken_ms);
     }
+}
+
+/// The heap grows by 4 MiB at a time, and so passes this limit on a file at once.
+#[test]
+fn so_it_does_under_limits_on_the_address_space_and_on_the_size_of_a_file() {
+    let limits = format!("prlimit --as={} --fsize={}", 16u64 << 30, 3 << 20);
+    let lab = Lab::with_model(include_str!("dense.toml")).under(&limits);
+    let (mut cluster, taken_ms) = barely_fitting(&lab, 2, 1);
+    cluster.machines.truncate(1);
+    cluster.stop();
+    assert_saved_by_paging(cluster, taken_ms);
+}
+
+#[test]
+fn the_folder_for_paging_is_tried_at_the_launch_and_its_failure_at_a_stop_drops_no_work() {
+    let lab = Lab::with_model(include_str!("dense.toml")).under("env TMPDIR=scratch");
+    let (memory, folder) = (too_little_memory(&lab, 1, ""), lab.path("scratch"));
+    let line =
+        format!("run model --out store --duration 1 --machines 2 --address 127.0.0.1 --memory {memory}");
+    let refusal = lab.command(&line).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("cannot make a file in TMPDIR (scratch)"));
+    assert!(!refusal.status.success() && !lab.path("store").exists());
+
+    fs::create_dir(&folder).unwrap();
+    let (mut cluster, taken_ms) = barely_fitting(&lab, 2, 1);
+    fs::remove_dir(&folder).unwrap();
+    cluster.machines.truncate(1);
+    kill(cluster.machines[0].pid(), Signal::SIGTERM).unwrap();
+    eventually("a failure", || cluster.messages().any(|it| it.contains("cannot make its paging file")));
+    fs::create_dir(&folder).unwrap();
+    assert_eq!(cluster.machines[0].exit_code(), Some(75));
+    assert!(lab.committed_ms("store") >= taken_ms);
 }

@@ -94,7 +94,7 @@ impl FailureDiagnosis {
         }
 
         if let Some(Heartbeat { process, .. }) = heartbeats(view, epoch).find(|it| it.must_build_again) {
-            return Diagnosis::Over(format!("{process} could not read a connection list"));
+            return Diagnosis::Over(format!("{process} could not use a file that its ranks need"));
         }
 
         if let Some(Heartbeat { process, .. }) = heartbeats(view, epoch).find(|it| it.must_roll_back) {

@@ -16,13 +16,12 @@ use crate::intervals::Intervals;
 use crate::keys::Keys;
 use crate::leader::LeaderView;
 use crate::rate_limit::RateLimit;
-use crate::recovery::keeps_work_after_a_loss;
 use crate::{Command, EpochMetadata, Event, Probe, Settings};
 
 pub(crate) struct Knowledge<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
-    /// See [`keeps_work_after_a_loss`].
+    /// See [`Settings::keeps_work_after_a_loss`].
     pub can_keep_work: bool,
     /// What the ranks have to know of the run's earlier models.
     pub past: RunPast,
@@ -82,7 +81,7 @@ impl<'a> Knowledge<'a> {
             settings,
             past,
             network,
-            can_keep_work: keeps_work_after_a_loss(settings, network),
+            can_keep_work: settings.keeps_work_after_a_loss(network),
             launched,
             opening_wave: 0,
             log: LogView::new(log),

@@ -354,11 +354,14 @@ impl Membership {
                     self.count_failure(&format!("rank {peer} cannot be reached from its own machine"))?;
                 }
             }
-            (RankEvent::BuildFailed { reason, .. }, Some(_)) => {
+            (RankEvent::BuildFailed { reason, .. }, Some(current)) => {
                 // Its other ranks are likely to say the same.
                 if !std::mem::replace(&mut known.heartbeat.must_build_again, true) {
                     known.news.is_unwritten = true;
-                    self.count_failure(&reason)?;
+                    // Such epochs end with their stop, and a machine that was not stopped has to keep its work.
+                    if !current.epoch.is_paged() {
+                        self.count_failure(&reason)?;
+                    }
                     known.report(Event::Warning(format!("{reason}; trying again")));
                 }
             }

@@ -5,7 +5,7 @@
 
 use std::sync::Once;
 use std::time::Duration;
-use std::{io, thread};
+use std::{env, io, thread};
 
 use ranvier_simd::{PagedHeap, hints};
 
@@ -23,7 +23,7 @@ pub fn set_paging(is_paging: bool) -> io::Result<()> {
         HEAP.close();
         return Ok(());
     }
-    HEAP.open(tempfile::tempfile)?;
+    HEAP.open(&env::temp_dir())?;
     // The kernel takes such pages back when it needs them, but a scheduler may end a job for its resident size.
     let release = || loop {
         thread::sleep(RELEASE_INTERVAL);
@@ -31,6 +31,11 @@ pub fn set_paging(is_paging: bool) -> io::Result<()> {
     };
     RELEASER.call_once(|| _ = thread::Builder::new().name("paging".to_owned()).spawn(release));
     Ok(())
+}
+
+/// Fails if [`set_paging`] would. It changes nothing for this process.
+pub fn try_paging() -> io::Result<()> {
+    PagedHeap::new().open(&env::temp_dir())
 }
 
 /// For a process that only passes output on, as that of a machine or a relay.

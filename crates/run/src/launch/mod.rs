@@ -114,6 +114,8 @@ impl Launch {
             let plan = resources.first_plan(&network, &self.layout, None);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
             settings.first_plan = Some(plan);
+        } else if settings.keeps_work_after_a_loss(&network) {
+            resources.check_paging(&network, &self.layout).map_err(Error::Refused)?;
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
         Ok(CheckedLaunch {

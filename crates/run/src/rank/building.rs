@@ -70,7 +70,9 @@ impl Beginning<'_> {
         let (Setup { network, seeds, .. }, rank) = (&context.setup, assignment.ranks.start);
         let mut began = Instant::now();
         host::set_paging(plan.is_paged).map_err(|error| {
-            Interruption::MayPass(format!("rank {rank} cannot make its paging file in TMPDIR: {error}"))
+            Interruption::CannotBuildYet(format!(
+                "rank {rank} cannot make its paging file in TMPDIR: {error}"
+            ))
         })?;
         let owned = plan.owned(network, rank);
         let mut build = Build {

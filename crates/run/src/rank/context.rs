@@ -54,6 +54,8 @@ pub enum Interruption {
     DeadEnd(DeadEnd),
     /// A file has failed the rank, or it got no thread. One that is started afresh may do better.
     MayPass(String),
+    /// It lacks something that a fresh start would not bring. It keeps its work, and tries again in the next epoch.
+    CannotBuildYet(String),
     /// It was to keep its work of earlier epochs, and cannot.
     CannotKeep(&'static str),
     Failed(String),

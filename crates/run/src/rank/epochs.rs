@@ -161,7 +161,7 @@ impl Beginning<'_> {
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
             Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
             Interruption::MayPass(reason) if F::RESTARTS => RankEvent::Lost { reason },
-            Interruption::MayPass(reason) => {
+            Interruption::MayPass(reason) | Interruption::CannotBuildYet(reason) => {
                 // A machine has only a few tries, which must not all fall into the same moment.
                 thread::sleep((context.setup.timeout / 2).min(LONGEST_PAUSE_BETWEEN_BUILDS));
                 RankEvent::BuildFailed { epoch, reason }

@@ -185,6 +185,18 @@ impl Resources {
         self.memory(network, &ModelSizes::of(network)).check(plan)
     }
 
+    /// Fails if a stop might have to page the `network` here, since other machines are lost, and could not.
+    pub fn check_paging(&self, network: &Network, layout: &LayoutRequest) -> Result<(), String> {
+        host::try_paging().or_else(|error| {
+            let alone = self.first_plan(network, &LayoutRequest { machines: 1, ..layout.clone() }, None);
+            self.check_fit(network, &alone).or(Err(format!(
+                "cannot make a file in TMPDIR ({}): {error}. This machine cannot hold the model alone, so it needs that \
+                 folder to save its steps if it is stopped after others are lost; set TMPDIR to a folder on a disk",
+                std::env::temp_dir().display()
+            )))
+        })
+    }
+
     /// For asking about many plans. The `sizes` are those of the `network`.
     pub fn memory<'a>(&'a self, network: &'a Network, sizes: &'a ModelSizes) -> RankMemory<'a> {
         RankMemory { resources: self, network, sizes }
