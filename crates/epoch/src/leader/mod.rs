@@ -134,10 +134,14 @@ impl Leader {
         (self.opportunity, self.change, self.closing, self.looked) = (None, None, None, None);
         (self.planned_for, self.must_roll_back, self.is_closed) = (None, false, false);
         let earlier = self.scheduler.as_ref();
-        let mut scheduler =
-            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier)
-                .keeping(epoch.keep.clone())
-                .saving_before(settings.killed_at);
+        let mut scheduler = WindowScheduler::new(
+            settings.window.with_steps(epoch.window),
+            epoch.until,
+            epoch.first_schedule(),
+            earlier,
+        )
+        .keeping(epoch.keep.clone())
+        .saving_before(settings.killed_at);
         if let Some((plan, each)) = epoch.metadata.plan.as_ref().zip(settings.state_bytes_each.as_ref()) {
             scheduler = scheduler.at_most(longest_window(plan.largest_share(view.network, each)));
         }

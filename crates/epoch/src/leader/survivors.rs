@@ -24,9 +24,7 @@ pub(super) fn recovery(
     let last = view.epoch.filter(|last| view.committed < last.until)?;
     // No window can end within the output that is carried.
     let carried = last.carried.as_ref().map_or(0, |carried| carried.end);
-    let has_same_windows = (view.settings.window.steps, &view.settings.keep) == (last.window, &last.keep)
-        && members.iter().all(|it| it.until > carried);
-    if carried > view.committed && !has_same_windows {
+    if carried > view.committed && members.iter().any(|it| it.until <= carried) {
         return None;
     }
     let has_worked =

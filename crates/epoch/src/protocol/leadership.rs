@@ -427,6 +427,10 @@ impl<'a> Leadership<'a> {
             }
             _ => {}
         }
+        // The ranks cannot go back to end a window where they have not, whatever this machine was launched with.
+        if let Some(last) = log.epoch.as_ref().filter(|_| epoch.reached() > log.committed) {
+            (epoch.window, epoch.keep) = (last.window, last.keep.clone());
+        }
         NextRecord::Epoch(Box::new(epoch))
     }
 }

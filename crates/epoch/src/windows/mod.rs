@@ -74,6 +74,12 @@ impl WindowLength {
         self.lasting(saving.saturating_mul(TIME_OVER_SAVING))
     }
 
+    /// The same for an epoch with these `steps`, which it may have from another launch. Without any, it needs the clock.
+    pub(crate) fn with_steps(self, steps: Option<Step>) -> Self {
+        let has_lost_steps = self.steps.is_some() && steps.is_none();
+        Self { steps, time: self.time.or(has_lost_steps.then_some(WINDOW_TIME)) }
+    }
+
     fn lasting(self, least: Duration) -> Self {
         Self { time: self.time.map(|time| time.max(least)), ..self }
     }

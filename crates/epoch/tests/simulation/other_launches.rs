@@ -1,6 +1,6 @@
 //! Launches in a run's store that cannot work with its machines. All times are simulated.
 
-use ranvier_epoch::{Event, Settings, Standing};
+use ranvier_epoch::{Event, Settings, Standing, WindowLength};
 use ranvier_plan::Carrier;
 use tokio::time::sleep;
 
@@ -8,7 +8,8 @@ use crate::lopsided::handicap;
 use crate::machines::Fate;
 use crate::medium::Handicap;
 use crate::recovery::{CLUSTER, SECOND, next_epoch, running, settings, sizes};
-use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, shorter_leader_and_survivor};
+use crate::stops::Stop;
+use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, leader, shorter_leader_and_survivor};
 use crate::world::scenario;
 
 #[test]
@@ -33,6 +34,35 @@ fn so_it_does_if_that_launch_leads() {
         assert_eq!(spare.outcome().log.committed(), ENDLESS.until);
         assert_eq!(sizes(world).await, [2, 1, 2]);
     });
+}
+
+#[test]
+fn a_new_leader_with_other_windows_costs_a_stop_no_step() {
+    let by_clock = WindowLength { steps: None, time: Some(3600 * SECOND) };
+    let (long, short) = (WindowLength::fixed(ENDLESS.until), WindowLength::fixed(70));
+    for (old, new, spare) in
+        [(long, short, false), (long, short, true), (long, by_clock, false), (by_clock, short, true)]
+    {
+        scenario(ENDLESS, async |world| {
+            at_work(world, &Settings { window: old, ..in_one_window(2) }).await;
+            // Unless it is a spare, it gets neurons by a handover.
+            let newcomer = world.launch(&Settings { window: new, spare, ..in_one_window(2) });
+            sleep(15 * SECOND).await;
+            assert_eq!(world.epochs().await.len(), if spare { 1 } else { 2 });
+            let survivor = world.machine(leader(world).await.index ^ 1);
+            survivor.set_paused(true);
+            leader(world).await.end(Fate::Killed);
+            while leader(world).await.index != newcomer.index {
+                sleep(SECOND / 50).await;
+            }
+            survivor.set_paused(false);
+            let stop = Stop::of(world, &survivor);
+            assert!(world.within(100 * SECOND, || !survivor.is_alive()).await);
+            assert!(stop.committed == 0 && survivor.outcome().log.committed() >= stop.step);
+            world.settle().await;
+            assert_eq!(world.epochs().await.pop().unwrap().window, new.steps);
+        });
+    }
 }
 
 fn mpi_job(number: u32) -> Settings {

@@ -64,7 +64,7 @@ const OCCASIONS: [&str; 8] = [
 pub struct Stop {
     pub machine: Rc<Machine>,
     at: Duration,
-    committed: Step,
+    pub committed: Step,
     pub epoch: u64,
     pub step: Step,
 }

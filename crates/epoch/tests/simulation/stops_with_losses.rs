@@ -33,7 +33,7 @@ pub async fn at_work(world: &Rc<World>, settings: &Settings) {
     assert!(world.within(600 * SECOND, || world.auditor.furthest.get() > 300).await);
 }
 
-async fn leader(world: &World) -> Rc<Machine> {
+pub async fn leader(world: &World) -> Rc<Machine> {
     world.machine(Epoch::of(world.history().await.epoch().unwrap()).unwrap().metadata.leader.pid as usize)
 }
 
