@@ -92,7 +92,7 @@ pub(crate) struct Heartbeat {
     /// A repair has replaced the state that it was loading.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_load_again: bool,
-    /// One of its ranks could not read a file.
+    /// One of its ranks could not read or make a file.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_build_again: bool,
     /// One of its ranks was to keep its work, and cannot.
@@ -132,6 +132,9 @@ pub(crate) struct Heartbeat {
     /// Since its launch.
     #[serde(default)]
     pub parts_written: u64,
+    /// How many seconds after its launch a large part was last seen on a long way to the store.
+    #[serde(default)]
+    pub long_upload_at: u64,
     #[serde(default)]
     pub last_write: LastWrite,
     pub saved: Vec<Saved>,
@@ -260,6 +263,7 @@ impl Heartbeat {
             closing_progress: None,
             added_patience: Duration::ZERO,
             parts_written: 0,
+            long_upload_at: 0,
             last_write: LastWrite::default(),
             saved: Vec::new(),
             saved_so_far: None,
@@ -301,6 +305,11 @@ impl Heartbeat {
     /// The same, but past the `committed` step as soon as any of its ranks is.
     pub fn reached(&self, committed: Step) -> Option<Step> {
         self.furthest_step().max(self.position.map(|it| it.furthest.min(committed.saturating_add(1))))
+    }
+
+    /// A number that grows while its parts are getting into the store.
+    pub fn saving_progress(&self) -> u64 {
+        self.parts_written + self.long_upload_at
     }
 
     pub fn enter(&mut self, epoch: u64) {

@@ -94,8 +94,13 @@ struct CallFailure {
 impl<T> PendingCall<'_, T> {
     fn deadline(&self, intervals: Intervals) -> Option<Instant> {
         let (least, most) = self.timed_as.time_limits(intervals);
-        let for_bytes = Duration::from_secs(self.bytes / SLOWEST_BYTES_PER_S);
-        self.running.as_ref().map(|_| self.started + self.allowance.clamp(least, most) + for_bytes)
+        self.running
+            .as_ref()
+            .map(|_| self.started + self.allowance.clamp(least, most) + self.time_for_bytes())
+    }
+
+    fn time_for_bytes(&self) -> Duration {
+        Duration::from_secs(self.bytes / SLOWEST_BYTES_PER_S)
     }
 
     fn failed(&mut self, error: &StoreError, intervals: Intervals) {
@@ -266,6 +271,19 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let has_failed =
             |call: &PendingCall<T>| call.failure.as_ref().is_some_and(|it| it.since.elapsed() >= long);
         self.by_kind.iter().any(|(&kind, call)| chosen(kind) && has_failed(call))
+    }
+
+    /// Whether a part has been on its way for a timeout or more, and is so large that it need not hang. No store tells how
+    /// far a write has come, so this goes by the slowest speed, and by the heartbeats that get through beside it.
+    pub fn has_long_upload(&self, intervals: Intervals) -> bool {
+        let uploads =
+            self.running.iter().filter(|kind| matches!(kind, CallKind::Write(_) | CallKind::Gather));
+        let is_long = |call: &PendingCall<T>| {
+            call.failure.is_none()
+                && (intervals.timeouts.store..call.time_for_bytes()).contains(&call.started.elapsed())
+        };
+        uploads.map(|kind| &self.by_kind[kind]).any(is_long)
+            && !self.have_failed(Duration::ZERO, |kind| kind == CallKind::WriteHeartbeat)
     }
 
     /// Whether the store was full when some part was last tried.

@@ -122,6 +122,7 @@ pub async fn take_part(
     }
     let (cost, committed) = (driver.protocol.known.log.meter.cost, driver.protocol.known.log.committed);
     host.cost_so_far.set(Some(CostSoFar { run, through: committed, cost }));
+    let owed_steps = std::mem::take(&mut driver.protocol.owed_steps);
     let latest = driver.protocol.stop_deadline.map(|deadline| deadline.max(Instant::now()) + HASTY_FAREWELL);
     let at_most = |time| latest.into_iter().fold(Instant::now() + time, Ord::min);
     let time = if matches!(ending, Ok(Ending::Aborted)) { HASTY_FAREWELL } else { FAREWELL };
@@ -143,12 +144,14 @@ pub async fn take_part(
         on_event(Event::Warning(format!(
             "{committed_ms} ms are committed, but the store is too slow to tell their results"
         )));
+        owed_steps.warning(&experiment.network, committed).into_iter().for_each(on_event);
         return Err(Error::Interrupted(ending));
     }
     let mut log = followed.summary;
     if ending == Ending::Stopped {
         // A machine may see that its leader has left before it has seen the leader's last commit.
         _ = timeout_at(at_most(Duration::from_secs(1)), store.refresh(&mut log)).await;
+        owed_steps.warning(&experiment.network, log.committed()).into_iter().for_each(on_event);
     }
     Ok(Outcome { ending, log, cost })
 }
@@ -307,7 +310,10 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 membership.saver.written(number, write);
                 known.heartbeat.parts_written += 1;
             }
-            Response::Gathered(keys) => leadership.gathered = keys,
+            Response::Gathered(keys) => {
+                known.heartbeat.parts_written += keys.len() as u64;
+                leadership.gathered = keys;
+            }
             Response::Tried(time, seeks_room) => known.handle_passed_self_test(time, seeks_room),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;

@@ -77,6 +77,9 @@ impl<'a> Requests<'a> {
             let is_writing = calls.count_running(|kind| matches!(kind, CallKind::Write(_))) > 0;
             membership.saver.observe(heartbeat, is_writing, Instant::now());
         }
+        if calls.has_long_upload(known.intervals()) {
+            known.heartbeat.long_upload_at = known.launched.elapsed().as_secs();
+        }
         // They share the link, so each may take as long as all.
         let bytes = membership.saver.to_write().map(|(_, part)| part.bytes()).sum();
         for (number, part) in membership.saver.to_write() {

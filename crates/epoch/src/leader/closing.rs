@@ -77,7 +77,8 @@ impl Closing {
         }
     }
 
-    /// Grows with the parts that the workers write, with the steps that they replay, and with the time that they are at work.
+    /// Grows with each commit, with the parts that the workers and the leader write, with the steps that the workers replay,
+    /// and with the time that they are at work.
     pub fn progress(&self, view: &LeaderView, epoch: &Epoch) -> u64 {
         let replayed = |it: &Heartbeat| {
             it.furthest_step()
@@ -87,7 +88,9 @@ impl Closing {
         };
         let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
         self.last_at_work.as_secs()
-            + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()
+            + u64::from(view.committed)
+            + view.me.saving_progress()
+            + heartbeats.map(|it| it.saving_progress() + u64::from(replayed(it))).sum::<u64>()
     }
 
     /// Gives the reason for the next epoch, once this one has nothing more to commit.

@@ -20,7 +20,7 @@ use crate::{DeadEnd, Position, Settings};
 pub(crate) struct LeaderView<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
-    /// See [`keeps_work_after_a_loss`](crate::recovery::keeps_work_after_a_loss).
+    /// See [`Settings::keeps_work_after_a_loss`].
     pub can_keep_work: bool,
     pub rate_limit: Option<&'a RateLimit>,
     pub intervals: Intervals,
@@ -90,9 +90,14 @@ impl<'a> LeaderView<'a> {
     /// Whether a recovery could save steps that this `machine` has taken, or that were taken before its epoch. None can
     /// without the script that steers them.
     pub fn has_unsaved_steps(&self, machine: &Heartbeat) -> bool {
-        let Some(last) = self.epoch.filter(|_| self.takes_part(machine.id())) else { return false };
-        let own = machine.reached(self.committed).max(machine.paused.as_ref().map(|it| it.step)).unwrap_or(0);
-        own.max(last.reached()) > self.committed && !machine.has_lost_controller && self.can_keep_work
+        self.steps_taken(machine) > Some(self.committed) && !machine.has_lost_controller && self.can_keep_work
+    }
+
+    /// How far a `machine` has come, or the epochs before its own have. `None` unless it takes part.
+    pub fn steps_taken(&self, machine: &Heartbeat) -> Option<Step> {
+        let last = self.epoch.filter(|_| self.takes_part(machine.id()))?;
+        let own = machine.reached(self.committed).max(machine.paused.as_ref().map(|it| it.step));
+        own.max(Some(last.reached()))
     }
 
     /// Whether a machine is a member of the last epoch, or still hands its neurons over to that one.

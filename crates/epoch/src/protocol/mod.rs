@@ -40,7 +40,7 @@ pub(crate) use self::leadership::NextWrite;
 pub(crate) use self::maintenance::Maintenance;
 use self::membership::Membership;
 use self::standing::LastAccount;
-use self::stopping::ClosingProgress;
+use self::stopping::{ClosingProgress, OwedSteps};
 pub use self::upload_limit::PARTS_IN_FLIGHT;
 use crate::cost::WindowCost;
 use crate::intervals::SHORTEST_POLL;
@@ -58,6 +58,7 @@ pub(crate) struct Protocol<'a> {
     /// When to leave, once it has been asked to stop, unless the last commit comes nearer by then.
     pub stop_deadline: Option<Instant>,
     closing_progress: ClosingProgress,
+    pub owed_steps: OwedSteps,
     last_account: LastAccount,
     /// In which epoch it first heard of a dead end, and when.
     dead_end_heard: Option<(u64, Instant)>,
@@ -72,6 +73,7 @@ impl<'a> Protocol<'a> {
             stop_deadline: None,
             dead_end_heard: None,
             closing_progress: ClosingProgress::default(),
+            owed_steps: OwedSteps::default(),
             last_account: LastAccount::new(),
             known: Knowledge { rate_limit, ..known },
         }
@@ -227,8 +229,8 @@ impl<'a> Protocol<'a> {
         self.membership.follow_schedule(&mut self.known);
         self.membership.publish_building(&mut self.known);
         self.extend_stop();
+        self.note_owed_steps();
         if self.may_stop() {
-            self.report_unsaved_steps();
             return true;
         }
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());

@@ -25,7 +25,7 @@ pub(super) struct LastAccount {
 struct Marks {
     committed: Step,
     steps: u64,
-    parts_written: u64,
+    saving: u64,
     loaded_share: f64,
 }
 
@@ -47,7 +47,7 @@ impl Protocol<'_> {
         let marks = Marks {
             committed: known.log.committed,
             steps: all().filter_map(step_of).map(u64::from).sum(),
-            parts_written: all().map(|it| it.parts_written).sum(),
+            saving: all().map(Heartbeat::saving_progress).sum(),
             loaded_share: all().filter_map(|it| it.loaded_share).sum(),
         };
         let mut behind = Vec::from_iter(others());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ranvier_model::{Network, Step};
 use tokio::time::Instant;
 
 use super::{Knowledge, Protocol};
@@ -22,6 +23,32 @@ pub(super) fn grace(known: &Knowledge) -> Duration {
     known.settings.grace.max(TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.store)
 }
 
+/// How much longer than that it waits in a run that has slowed down, where the direct timeout may be the longer one.
+fn added_by_slowdown(known: &Knowledge) -> Duration {
+    (TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.direct).saturating_sub(grace(known))
+}
+
+/// The steps that a machine's stop has to commit.
+#[derive(Default)]
+pub(crate) struct OwedSteps {
+    through: Step,
+    /// What the run was last waiting for.
+    waiting: Option<String>,
+}
+
+impl OwedSteps {
+    /// For a machine that leaves with so many steps `committed`, if those are not all.
+    pub fn warning(&self, network: &Network, committed: Step) -> Option<Event> {
+        let why = self.waiting.as_ref().map_or(String::new(), |why| format!(": the run was waiting {why}"));
+        let committed_ms = network.time_ms(committed);
+        (committed < self.through).then(|| {
+            Event::Warning(format!(
+                "the steps after {committed_ms} ms are not committed, and a resume takes them again{why}"
+            ))
+        })
+    }
+}
+
 /// What leaders have said of the way to a stop's last commit.
 #[derive(Default)]
 pub(super) struct ClosingProgress {
@@ -30,7 +57,7 @@ pub(super) struct ClosingProgress {
     later_epochs: u32,
     /// A leader has waited out its grace. The next one only tries the same again.
     has_stalled: bool,
-    /// What doubled timeouts have added to the grace since the last progress.
+    /// What doubled timeouts and a slowdown have added to the grace since the last progress.
     added: Duration,
     /// The latest epoch when this machine was asked to stop, and its deadline then.
     asked: Option<(u64, Instant)>,
@@ -84,25 +111,22 @@ impl Protocol<'_> {
             self.closing_progress.added = Duration::ZERO;
         }
         if let Some(deadline) = &mut self.stop_deadline {
-            let wanted =
+            let patience =
                 leader.map_or(Duration::ZERO, |it| it.added_patience).max(known.heartbeat.added_patience);
-            let more = wanted.saturating_sub(self.closing_progress.added);
+            let more = (patience + added_by_slowdown(known)).saturating_sub(self.closing_progress.added);
             *deadline += more;
             self.closing_progress.added += more;
         }
     }
 
-    /// Says so if it leaves with steps that the run could not commit.
-    pub(super) fn report_unsaved_steps(&mut self) {
-        let known = &mut self.known;
-        if let Some(why) =
-            self.leadership.held_up.as_ref().filter(|_| known.view().has_unsaved_steps(&known.heartbeat))
-        {
-            let committed_ms = known.network.time_ms(known.log.committed);
-            known.report(Event::Warning(format!(
-                "the steps after {committed_ms} ms are not committed, and a resume takes them again: the run was waiting {why}"
-            )));
-        }
+    /// A rollback does not lessen what is owed. But the run goes on without a machine that it has left out, and a script
+    /// that is gone can repeat no step.
+    pub(super) fn note_owed_steps(&mut self) {
+        let (known, view, owed) = (&self.known, self.known.view(), &mut self.owed_steps);
+        let is_owing = known.heartbeat.leaving && !known.heartbeat.has_lost_controller;
+        owed.through =
+            if is_owing { view.steps_taken(view.me).map_or(0, |it| it.max(owed.through)) } else { 0 };
+        owed.waiting = self.leadership.held_up.clone().or(known.heartbeat.waiting.clone());
     }
 
     /// Whether it was asked to stop, and no window waits for it any more, or can be committed in time.

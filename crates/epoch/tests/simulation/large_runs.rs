@@ -20,7 +20,7 @@ use crate::world::{Physics, World, scenario};
 const QUICK: Physics = Physics { build: Duration::from_millis(500), ..CLUSTER };
 
 /// Lets a machine's protocol run for only a moment in each `period`, for so long. Its ranks go on.
-fn starve(world: &Rc<World>, machine: &Rc<Machine>, period: Duration, lasting: Duration) {
+pub fn starve(world: &Rc<World>, machine: &Rc<Machine>, period: Duration, lasting: Duration) {
     let (machine, clock, end) = (machine.clone(), world.clone(), world.now() + lasting);
     world.spawn(async move {
         while clock.now() < end {
@@ -30,6 +30,13 @@ fn starve(world: &Rc<World>, machine: &Rc<Machine>, period: Duration, lasting: D
             sleep(Duration::from_millis(1)).await;
         }
     });
+}
+
+/// The factor that the leader has announced.
+pub async fn slowdown(world: &World) -> Option<u64> {
+    let name = format!("{:016x}", world.epochs().await.pop().unwrap().metadata.leader.id);
+    let heartbeat: Option<Value> = world.medium.store(0).heartbeat(world.run(), &name).await.unwrap();
+    heartbeat.unwrap()["slowdown"].as_u64()
 }
 
 async fn reasons(world: &World) -> Vec<String> {
@@ -205,22 +212,17 @@ fn starve_all_machines(least_period_ms: u64) {
     let mut members = Vec::new();
     scenario(QUICK, async |world| {
         let machines = running(world, &settings(40)).await;
-        let slowdown = async || {
-            let name = format!("{:016x}", world.epochs().await.pop().unwrap().metadata.leader.id);
-            let heartbeat: Option<Value> = world.medium.store(0).heartbeat(world.run(), &name).await.unwrap();
-            heartbeat.unwrap()["slowdown"].as_u64()
-        };
         for (machine, period_ms) in machines.iter().zip((least_period_ms..).step_by(10)) {
             starve(world, machine, Duration::from_millis(period_ms), 40 * SECOND);
         }
         let mut most = None;
         for _ in 0..40 {
             sleep(SECOND).await;
-            most = most.max(slowdown().await);
+            most = most.max(slowdown(world).await);
         }
         assert!(most >= Some(2), "the run has not slowed down");
         sleep(40 * SECOND).await;
-        assert_eq!(slowdown().await, None);
+        assert_eq!(slowdown(world).await, None);
         members = sizes(world).await;
         machines[7].end(Fate::Vanished);
         assert!(recovery(world).await < 10 * SECOND);

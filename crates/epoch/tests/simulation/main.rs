@@ -33,6 +33,7 @@ mod recovery;
 mod replacement;
 mod schedule;
 mod seeded;
+mod slow_stops;
 mod standalone;
 mod steering;
 mod stops;

@@ -68,6 +68,8 @@ pub struct Weather {
     pub flakiness: f64,
     /// Writing a part takes this much longer.
     pub part_time: Duration,
+    /// So much longer than other calls a record of the log takes.
+    pub record_time: Duration,
     /// An attempt to append an epoch with a handover times out, and takes effect this much later.
     pub handover_late_ms: Option<u64>,
     /// An attempt to append a commit times out, and takes effect this much later.
@@ -359,7 +361,11 @@ impl Client {
         if matches!(&write, Write::Create(record) if String::from_utf8_lossy(record).contains("\"commit\"")) {
             late_ms = late_ms.or(medium.disk().weather.commit_late_ms);
         }
+        let record_time = medium.disk().weather.record_time;
         let landing = tokio::spawn(async move {
+            if key.starts_with("log/") && !record_time.is_zero() {
+                tokio::time::sleep(record_time).await;
+            }
             if let Some(ms) = late_ms {
                 tokio::time::sleep(Duration::from_millis(ms)).await;
             }
