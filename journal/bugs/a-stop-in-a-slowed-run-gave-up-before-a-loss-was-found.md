@@ -10,7 +10,7 @@ The warning had a condition of its own: the leader had to know of something that
 **Fix.** A stop waits three times the longer of the two timeouts, and follows the slowdown if that grows after the signal.
 The warning now compares two numbers as the machine leaves: the furthest step that it has had since the signal, and the last commit. So it also comes after a rollback, and for coupled neurons.
 
-**Options.** Multiplying the grace by the slowdown would give 200 s at a factor of 8, where the simulation needs less than the 48 s that it now gets.
+**Options.** Multiplying the grace by the slowdown would give 200 s at a factor of 8. The 48 s that it now gets were enough in the simulation.
 Warning when the machine decides to leave would be too early: a follower may be dismissed before it has read the last commit.
 
 **Tests.** `a_stop_in_a_run_that_has_slowed_down_outlasts_a_loss` and `every_machine_whose_stop_drops_steps_says_so` in `crates/epoch/tests/simulation/slow_stops.rs`.
