@@ -352,7 +352,7 @@ fn too_little_memory(lab: &Lab, machines: usize, options: &str) -> u64 {
 /// Takes some steps on so many `machines` that one fewer cannot hold the model, and gives the time that all have reached.
 fn barely_fitting(lab: &Lab, machines: usize, ranks: usize) -> (Cluster<'_>, f64) {
     let options = format!("--window {FOR_EVER_MS} --ranks {ranks}");
-    lab.run("store", 30.0, "");
+    lab.under("").run("store", 30.0, "");
     let memory = too_little_memory(lab, machines - 1, &options);
     let cluster = Cluster::launch(lab, machines, &format!("{options} --memory {memory}"));
     let mut taken_ms = 0.0;
@@ -389,10 +389,12 @@ fn a_stop_commits_every_step_although_the_survivors_cannot_hold_the_model() {
 #[test]
 fn so_it_does_under_limits_on_the_address_space_and_on_the_size_of_a_file() {
     let limits = format!("prlimit --as={} --fsize={}", 16u64 << 30, 3 << 20);
-    let lab = Lab::with_model(include_str!("dense.toml")).under(&limits);
-    let (mut cluster, taken_ms) = barely_fitting(&lab, 2, 1);
+    let lab = Lab::with_model(include_str!("dense.toml"));
+    let limited = lab.under(&limits);
+    let (mut cluster, taken_ms) = barely_fitting(&limited, 2, 1);
     cluster.machines.truncate(1);
     cluster.stop();
+    cluster.lab = &lab;
     assert_saved_by_paging(cluster, taken_ms);
 }
 

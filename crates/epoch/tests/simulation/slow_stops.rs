@@ -61,7 +61,8 @@ fn a_stop_waits_for_one_large_part_on_a_narrow_link_but_not_for_ever() {
     for (machines, gets_stuck) in [(1, false), (2, false), (1, true), (2, true)] {
         scenario(ENDLESS, async |world| {
             // The state of each machine has about 16 MB, and the parts grow to that while the store is quick.
-            world.ballast_bytes.set(machines * 16_000_000 / world.experiment.network.neuron_count() as usize);
+            let words = machines * 4_000_000 / world.experiment.network.neuron_count() as usize;
+            world.ballast_bytes.set(4 * words);
             running(world, &Settings { window: WindowLength::fixed(100), ..in_one_window(machines) }).await;
             world.pass(300).await;
             sleep(SECOND).await;
