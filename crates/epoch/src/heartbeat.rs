@@ -307,6 +307,15 @@ impl Heartbeat {
         self.furthest_step().max(self.position.map(|it| it.furthest.min(committed.saturating_add(1))))
     }
 
+    pub fn has_shares(&self) -> bool {
+        !self.saved.is_empty() || self.saved_so_far.is_some()
+    }
+
+    /// For a store that has no room for those, with the output that they enclose. It says that the machine waits, and `why`.
+    pub fn without_shares(self, why: String) -> Self {
+        Self { saved: Vec::new(), saved_so_far: None, finds_no_room: true, store_trouble: Some(why), ..self }
+    }
+
     /// A number that grows while its parts are getting into the store.
     pub fn saving_progress(&self) -> u64 {
         self.parts_written + self.long_upload_at

@@ -43,6 +43,10 @@ pub(super) enum CallKind {
 }
 
 impl CallKind {
+    fn writes_parts(self) -> bool {
+        matches!(self, Self::Write(_) | Self::Gather)
+    }
+
     /// How long a call is given at first, and at most. One hung connection says little about the next, so it
     /// is dropped soon; a store that is merely slow is given twice as long each time.
     fn time_limits(self, intervals: Intervals) -> (Duration, Duration) {
@@ -273,11 +277,15 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         self.by_kind.iter().any(|(&kind, call)| chosen(kind) && has_failed(call))
     }
 
+    /// How much the transfer of this `kind` is to move, if its last attempt has failed.
+    pub fn failing_bytes(&self, kind: CallKind) -> Option<u64> {
+        self.by_kind.get(&kind).filter(|call| call.failure.is_some()).map(|call| call.bytes)
+    }
+
     /// Whether a part has been on its way for a timeout or more, and is so large that it need not hang. No store tells how
     /// far a write has come, so this goes by the slowest speed, and by the heartbeats that get through beside it.
     pub fn has_long_upload(&self, intervals: Intervals) -> bool {
-        let uploads =
-            self.running.iter().filter(|kind| matches!(kind, CallKind::Write(_) | CallKind::Gather));
+        let uploads = self.running.iter().filter(|kind| kind.writes_parts());
         let is_long = |call: &PendingCall<T>| {
             call.failure.is_none()
                 && (intervals.timeouts.store..call.time_for_bytes()).contains(&call.started.elapsed())
@@ -288,7 +296,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
 
     /// Whether the store was full when some part was last tried.
     pub fn finds_no_room_for_parts(&self) -> bool {
-        let mut writes = self.by_kind.iter().filter(|(kind, _)| matches!(kind, CallKind::Write(_)));
+        let mut writes = self.by_kind.iter().filter(|(kind, _)| kind.writes_parts());
         writes.any(|(_, call)| call.failure.as_ref().is_some_and(|it| it.is_full))
     }
 

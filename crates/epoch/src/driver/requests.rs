@@ -103,10 +103,8 @@ impl<'a> Requests<'a> {
             return Ok(());
         }
         // Nothing else is decided while a record waits for the parts that the leader has gathered.
-        let next = match self.calls.is_due(CallKind::Gather, Duration::ZERO) {
-            true => leadership.next_write(known, membership.is_member())?,
-            false => None,
-        };
+        let may_decide = self.calls.is_due(CallKind::Gather, Duration::ZERO);
+        let next = if may_decide { leadership.next_write(known, membership.is_member())? } else { None };
         let next = match next {
             Some(NextWrite::Gathered(parts)) => {
                 self.write_gathered_parts(parts);
@@ -115,6 +113,11 @@ impl<'a> Requests<'a> {
             Some(NextWrite::Record(record)) => Some(record),
             None => None,
         };
+        // Parts that were due again and have not been asked for are needed no more.
+        let has_failed = self.calls.have_failed(Duration::ZERO, |kind| kind == CallKind::Gather);
+        if has_failed && may_decide && self.calls.count_running(|kind| kind == CallKind::Gather) == 0 {
+            self.calls.cancel_one(CallKind::Gather);
+        }
         let (store, log, seen) = (self.store, self.log, known.log.records);
         if next.is_none()
             && *announced_records <= seen
@@ -188,7 +191,16 @@ impl<'a> Requests<'a> {
             let (store, run, heartbeat) =
                 (self.store, self.run, known.next_heartbeat(self.store.unix_ms().unwrap_or(own_unix_ms)));
             self.calls.start(CallKind::WriteHeartbeat, async move {
-                store.write_heartbeat(run, &name_of(heartbeat.id()), &heartbeat).await?;
+                let name = name_of(heartbeat.id());
+                match store.write_heartbeat(run, &name, &heartbeat).await {
+                    // Without any heartbeat, the machine would be taken for lost.
+                    Err(error) if error.is_full() && heartbeat.has_shares() => {
+                        store
+                            .write_heartbeat(run, &name, &heartbeat.without_shares(error.to_string()))
+                            .await?
+                    }
+                    written => written?,
+                }
                 Ok(Response::HeartbeatWritten)
             });
         }
@@ -233,8 +245,7 @@ impl<'a> Requests<'a> {
         use CallKind::{Gather, ListHeartbeats, Load, Log, ReadHeartbeat, SelfTest, Write, WriteHeartbeat};
         let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
         let fails_self_test = calls.have_failed(Duration::ZERO, |kind| kind == SelfTest);
-        let fails_log =
-            calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | Gather | ListHeartbeats));
+        let fails_log = calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats));
         known.note_access(fails_self_test, fails_log);
         known.heartbeat.finds_no_room = calls.finds_no_room_for_parts();
         let batch_bytes = known.settings.batch_bytes();
@@ -243,7 +254,7 @@ impl<'a> Requests<'a> {
         let writes = membership.saver.unwritten().filter(|&(number, _)| fails(Write(number)));
         let failing = FailingTransfers {
             load: load.map(|reader| reader.next_places(batch_bytes)).unwrap_or_default(),
-            write_bytes: writes.map(|(_, part)| part.bytes()).max(),
+            write_bytes: writes.map(|(_, part)| part.bytes()).chain(calls.failing_bytes(Gather)).max(),
             finds_no_room: known.heartbeat.finds_no_room,
         };
         known.note_transfers(failing, membership.is_member());

@@ -10,6 +10,7 @@ mod datagrams;
 mod delays;
 mod detection;
 mod forks;
+mod full_stores;
 mod idle_heirs;
 mod keeping_work;
 mod kept_states;

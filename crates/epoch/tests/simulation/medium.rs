@@ -79,6 +79,10 @@ pub struct Weather {
     pub most_state_parts: Option<usize>,
     /// It is full for whatever would make it hold more.
     pub most_bytes: Option<usize>,
+    /// It is full for any larger file.
+    pub free_bytes: Option<usize>,
+    /// It is full for the parts with spikes, and for nothing else.
+    pub is_full_for_spikes: bool,
     pub is_away: bool,
     /// Clients that cannot reach it.
     pub cut_off: BTreeSet<u64>,
@@ -402,7 +406,10 @@ async fn land(
             Write::Create(_) if is_fenced && disk.visible.contains_key(&key) => return Ok(Creation::Exists),
             _ if disk.is_full_for(&key) => return Err(failure("no space is left")),
             Write::Put(bytes) | Write::Create(bytes) | Write::Overwrite(bytes) => {
-                if disk.weather.most_bytes.is_some_and(|most| disk.bytes() + bytes.len() > most) {
+                if disk.weather.most_bytes.is_some_and(|most| disk.bytes() + bytes.len() > most)
+                    || disk.weather.free_bytes.is_some_and(|free| bytes.len() > free)
+                    || disk.weather.is_full_for_spikes && key.starts_with("spikes/")
+                {
                     return Err(BackendError::Full("no space is left".into()));
                 }
                 disk.visible.insert(key.clone(), bytes.clone());

@@ -1,0 +1,56 @@
+//! A store that is nearly full, on both sides of the size from which heartbeats enclose the output. All times are simulated.
+
+use ranvier_epoch::{Event, Interrupt, Settings};
+use tokio::time::sleep;
+
+use crate::recovery::{CLUSTER, SECOND, running, settings, sizes};
+use crate::world::scenario;
+
+#[test]
+fn a_store_without_room_for_the_shares_in_heartbeats_evicts_nobody() {
+    for count in [15, 16] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(count)).await;
+            world.medium.disk().weather.free_bytes = Some(3000);
+            sleep(100 * SECOND).await;
+            assert!(machines[0].has_waited("the store"));
+            world.medium.disk().weather.free_bytes = None;
+            world.settle().await;
+            assert_eq!(sizes(world).await, [count]);
+        });
+    }
+}
+
+#[test]
+fn no_leader_is_blamed_for_a_store_that_takes_nobody_s_spikes() {
+    for count in [15, 16] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(count)).await;
+            world.medium.disk().weather.is_full_for_spikes = true;
+            sleep(100 * SECOND).await;
+            assert!(machines[0].has_waited("the store"));
+            world.medium.disk().weather.is_full_for_spikes = false;
+            world.settle().await;
+            assert_eq!(sizes(world).await, [count]);
+        });
+    }
+}
+
+#[test]
+fn a_leader_forgets_the_failure_of_a_gathered_part_that_it_needs_no_more() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &Settings { until: 1000, ..settings(16) }).await;
+        world.medium.disk().weather.is_full_for_spikes = true;
+        assert!(world.within(10 * SECOND, || machines[0].has_waited("no space")).await);
+        machines[1].interrupt(Interrupt::Abort);
+        sleep(5 * SECOND).await;
+        world.medium.disk().weather.is_full_for_spikes = false;
+        world.settle().await;
+        assert_eq!(sizes(world).await.last(), Some(&15));
+        let events = machines[0].events.borrow();
+        assert!(matches!(
+            events.iter().rfind(|it| matches!(it, Event::Waiting(_) | Event::Resumed)),
+            Some(Event::Resumed)
+        ));
+    });
+}
