@@ -36,14 +36,22 @@ A model without an ordered receptor keeps its bits. It pays one test of an empty
 
 ## What it costs
 
-Processor seconds for the steps alone, on one thread of a loaded host, one run each.
+Processor seconds on one thread, one run each, on a host with over two busy processes for each core. The ordered build had no link-time optimisation, and the summed one had.
 
-| network | summed | ordered |
-|---|--:|--:|
-| CUBA, 20,000 neurons, 1 s, equal weights | 0.53 | 0.93 |
-| the same with a list of weights | 0.69 | 1.70 |
-| 5,000 neurons with 1,000 inputs at 25 Hz, 0.5 s, equal weights | 0.19 | 0.69 |
-| the same with a list of weights | 0.30 | 3.45 |
+| network | steps, summed | ordered | each `run`'s set-up, summed | ordered |
+|---|--:|--:|--:|--:|
+| CUBA: 20,000 neurons with 80 inputs at 6 Hz, 3 s, equal weights | 1.70 | 1.98 | 0.6 | 0.8 |
+| the same with drawn weights | 1.43 | 1.64 | 0.6 | 0.8 |
+| with a list of weights | 1.36 | 3.26 | 0.9 | 1.8 |
+| with STDP | 3.31 | 5.14 | 4.2 | 5.6 |
+| 5,000 neurons with 1,000 inputs at 25 Hz, 1.5 s, equal weights | 0.49 | 2.25 | 0.3 | 0.5 |
+| the same with a list of weights | 0.59 | 7.49 | 1.4 | 3.1 |
+
+So a spike with a weight of its own costs 45 to 85 ns more, and one that is only counted 9 ns. The profile of the last row has no single culprit: showing the weights, sorting them and filing them come first, in that order.
+
+At first each neuron with any input went through the whole routine, and 1 s of the first row took 0.93 s for the sums' 0.53. Now the silent step takes the first counted spike at each receptor.
+Dense input still takes a round for each spike of the busiest among 64 neurons. An independent test measured 3 to 11 times the last release's time on networks with 400 or more inputs.
+A scalar loop for receptors that only add would spare the rounds. It was not tried.
 
 ## What went wrong
 

@@ -8,8 +8,8 @@
 
 **Fix.** The recorder takes the generator's order, and the other two are refused.
 
-**Still open.** Other statements that do not commute, such as `v = v*w + 1`, still take such spikes by neuron. Refusing all but additions would stop plain scripts with `clip` or `v += w*(E - v)`, whose order matters only for the rounding.
+Static synapses have since come to [follow that order](brian-a-generators-order.md), in place of most of that refusal.
 
-**Test.** The monitor `Q` in `tests/brian/test_state.py` with its expected failure, and `test_refusals.py`.
+**Test.** The monitor `Q` in `tests/brian/test_state.py`, and `test_refusals.py`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ CONNECTED = "; S.connect()"
     [
         (
             "S = Synapses(G, G, 'w : 1', on_pre='v = w*v + i'); S.connect(n=5); S.w = 'i/2'",
-            "differs between synapses",
+            "differ between synapses",
         ),
         ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v = w')" + CONNECTED, "can only add"),
         ("S = Synapses(G, G, 'w : 1', on_pre='w += 1; v += w*v')" + CONNECTED, "cannot read it"),

@@ -164,11 +164,3 @@ signal.signal(signal.SIGINT, earlier)""",
 )
 def test_code_can_read_a_monitor(reader: str) -> None:
     assert_as_in_brian(f"{NETWORK}\n{reader}\nrun(5*ms); run(3*ms)")
-
-
-@pytest.mark.xfail(strict=True, reason="the engine delivers the spikes of one step by their neurons")
-def test_a_generators_spikes_of_one_step_act_by_their_times() -> None:
-    assert_as_in_brian("""
-        P, G = SpikeGeneratorGroup(2, [1, 0], [0.01, 0.02]*ms), NeuronGroup(1, "v : 1")
-        S = Synapses(P, G, "w : 1", on_pre="v = v*w + 1"); S.connect(); S.w = "2 + i"
-        run(1*ms)""")

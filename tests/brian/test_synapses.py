@@ -158,3 +158,33 @@ def test_each_pathway_that_learns_has_its_own_place_and_its_own_spikes(learning:
 S = Synapses(G, G, "w : 1", on_pre=dict({learning}="w += 0.1", b="y += w", c="y *= 0.5", d="y -= w/3")){WIRED}
 S.{learning}.delay = S.b.delay = S.c.delay = S.d.delay = 2*ms
 S.{learning}.active = False; run(6*ms); S.{learning}.active = True; run(4*ms)""")
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "up = v_post > 0.5; w += a*int(up) - 3*a*int(not up); g += w",
+        "y += (a*int(is_on) - 3*a*int(not is_on))*(1 - y)",
+        "y = y*(1 - w) + w",
+        "k = 2*w; y = clip(y + w, 0, 500*k); g += 0.3*w",
+        "y += w - p*g_post + w*p",
+        "g += 1e-21*large*w*(1 + v)",
+    ],
+)
+def test_many_synapses_onto_a_neuron_may_have_values_that_differ(code: str) -> None:
+    assert_as_in_brian(f"""{GROUP}
+a, large = 1e-4, 10**18
+S = Synapses(G, G, "w : 1\\np : 1\\nis_on : boolean", on_pre={code!r}); S.connect(n=3)
+S.w, S.p, S.is_on = "0.01*rand()", "rand()", "rand() < 0.5"
+run(9*ms)""")
+
+
+@pytest.mark.parametrize(("code", "variance"), [("w*(rand() < p)", 0.16 * 4), ("w*p + p*randn()", 0.34)])
+def test_each_static_synapse_may_have_its_own_chance_or_noise(code: str, variance: float) -> None:
+    ours = outcome_of(f"""
+        P, G = NeuronGroup(40, "", threshold="True"), NeuronGroup(400, "v : 1")
+        S = Synapses(P, G, "w : 1\\np : 1", on_pre="v += {code}"); S.connect()
+        S.w, S.p = "2*(-1)**i", "0.2 + 0.6*(i % 2)"
+        run(1*ms)""")["G.v"]
+    assert ours.mean() == pytest.approx(400 * -0.6, abs=5 * np.sqrt(variance))
+    assert ours.var() == pytest.approx(400 * variance, rel=5 * np.sqrt(2 / 400))

@@ -105,6 +105,7 @@ def test_a_subexpression_may_be_nan_where_it_is_not_recorded() -> None:
         "G.a = 70000; G.run_regularly('k = a*2; x = k*a')",
         "G.a = 2**31 - 5; G.run_regularly('a += 1')",
         "G.x = 3e9; G.run_regularly('x = int(x)')",
+        "large = 2**60 + 1; G.run_regularly('x = large % 2')",
         "G.b = 2**60 + 1; G.run_regularly('a = b % 2')",
         "G.a = 2**31 - 5; S = Synapses(G, G, 'k : integer', on_pre='a += k'); S.connect(); S.k = 'i'",
         "H = NeuronGroup(1, 'r : second', threshold='True', refractory='r'); H.r = np.inf*ms",

@@ -112,7 +112,8 @@ class Code:
         for place, statement in reversed(list(enumerate(self.statements))):
             if place in places or (statement.var in needed and not self.is_array(statement.var)):
                 kept.insert(0, statement)
-                needed |= get_identifiers(statement.expr)
+                cases = (statement.boolean_simplified_expressions or {}).values()
+                needed = needed.union(*map(get_identifiers, (statement.expr, *cases)))
         part = copy.copy(self)
         for name in "written", "read", "used", "draws", "needs_numpy":
             vars(part).pop(name, None)

@@ -17,7 +17,7 @@ from brian2.utils.stringtools import get_identifiers
 
 from ranvier.brian2._code import BUILT_IN, parse
 from ranvier.brian2._errors import refusal
-from ranvier.brian2._integers import as_type, checked, lose_bits, type_of
+from ranvier.brian2._integers import EXACT, as_type, checked, type_of
 from ranvier.brian2._terms import Program, Term, choice, form, number, unit_for
 
 # The engine takes expressions of a limited length, so longer parts get names.
@@ -92,8 +92,6 @@ class Translator:
         if name in self.temporaries:
             return self.temporaries[name]
         if isinstance(constant := self._variables.get(name), Constant):
-            if lose_bits(constant.value):
-                raise refusal(self._runner, f"{name} has more than 53 bits", "make it a float, or smaller")
             return number(constant.value)
         return self._read(name)
 
@@ -104,6 +102,13 @@ class Translator:
             return term
         is_named = term.draws or term.size > _LONGEST_TERM
         return self._program.named(term, is_shared=self._is_shared) if is_named else term
+
+    def _check_bits(self, *operands: ast.expr) -> None:
+        """Refuse a constant among the operands of an operation on integers, if a double may not hold it."""
+        for node in operands:
+            constant = self._variables.get(node.id) if isinstance(node, ast.Name) else node
+            if isinstance(constant, Constant | ast.Constant) and abs(constant.value) >= EXACT:  # type: ignore[arg-type]
+                raise refusal(self._runner, f"{ast.unparse(node)} has more than 53 bits", "make it a float")
 
     def _type_of(self, name: str) -> Any:
         if name in self._types:
@@ -124,8 +129,10 @@ class Translator:
                 return form(_OPERATORS[type(operator)] + "{}", term, is_whole=is_whole)
             case ast.BinOp(left, operator, right):
                 term = _operation(_OPERATORS[type(operator)], self.term(left), self.term(right))
+                if (dtype := type_of(node, self._type_of)) is None or dtype.kind != "f":
+                    self._check_bits(left, right)
                 may_grow = isinstance(operator, ast.Add | ast.Sub | ast.Mult | ast.Pow)
-                return checked(term, type_of(node, self._type_of), self._program) if may_grow else term
+                return checked(term, dtype, self._program) if may_grow else term
             case ast.Compare(left, [comparison], [right]):
                 template = f"{{}} {_OPERATORS[type(comparison)]} {{}}"
                 return form(template, self.term(left), self.term(right), is_whole=True)

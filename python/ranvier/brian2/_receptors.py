@@ -8,6 +8,8 @@ from __future__ import annotations
 
 from typing import Any
 
+from brian2.utils.stringtools import get_identifiers
+
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._integers import as_type
 from ranvier.brian2._populations import Population
@@ -38,7 +40,10 @@ class Receptors:
     def adding(self, variable: Term, dtype: Any, amount: Term, condition: Term) -> str:
         """Return that of one which adds an amount to a variable of some type, where a condition holds."""
         total = as_type(dtype, form("{} + {}", variable, amount), self.population.program)
-        return self.in_order([(variable, choice(condition, total, variable))], has_weights=amount.draws)
+        return self.in_order(
+            [(variable, choice(condition, total, variable))],
+            has_weights=WEIGHT.text in get_identifiers(amount.text),
+        )
 
     def sum(self, variable: Term, factor: Term, condition: Term, weights: Distribution) -> str:
         """Return that of one which adds `factor` times some weights, which arrive divided by their `unit`."""

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import ast
-from collections.abc import Iterator
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -32,7 +34,7 @@ _MOST_LAYERS = 16
 
 
 class _DiffersError(Exception):
-    """A receptor would need the value with this name, which differs between synapses."""
+    """A receptor would need a further value that differs between synapses."""
 
 
 class _Addition(NamedTuple):
@@ -40,7 +42,7 @@ class _Addition(NamedTuple):
 
     weights: Any
     factor: Term
-    chance: float
+    chance: Any
 
 
 class _Projection(NamedTuple):
@@ -48,8 +50,12 @@ class _Projection(NamedTuple):
 
     receptor: str
     weights: Any = 1
-    chance: float = 1
+    chance: Any = 1
     rows: Any = slice(None)
+
+
+_Way = Callable[[], list[_Projection] | None]
+"""Translates a pathway, unless it cannot."""
 
 
 class StaticPathway:
@@ -98,7 +104,8 @@ class StaticPathway:
             source, senders = self._senders.name, None
             if _is_list(weights) and generator and (stand_in := generator.stand_in(model)):
                 source, (senders, rows) = stand_in[0], _rows_of_each(stand_in[1], self._ends()[0])
-                if not len(weights := weights[rows]):
+                weights, chance = weights[rows], chance[rows] if _is_list(chance) else chance
+                if not len(weights):
                     continue
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
@@ -108,7 +115,7 @@ class StaticPathway:
             if _is_list(weights):
                 keys |= _carrying(weights, chance, f"static{len(model._tree['projections'])}")
             elif chance < 1:
-                keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": chance}}
+                keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": float(chance)}}
             if wiring.rule and is_rule:
                 failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
                 wiring.rule.connect(model, keys | failures)
@@ -123,20 +130,30 @@ class StaticPathway:
 
     def _translated(self) -> list[_Projection]:
         # Only a projection can draw the weights, and it draws failures more quickly than a receptor does.
-        first = [self._as_additions] if self._drawn or self._code.draws else []
-        differing = ""
-        for way in *first, self._whole, self._as_additions:
-            try:
-                if (projections := way()) is not None:
-                    return projections
-            except _DiffersError as error:
-                differing = str(error)
-            self._drawn = {}
-        projections = []
-        for layer in self._layers(differing):
-            self._layer = layer
-            projections += [it._replace(rows=layer) for it in self._whole()]
+        ways: list[_Way] = [self._as_additions] if self._drawn or self._code.draws else []
+        ways += [self._whole, partial(self._whole, by_name=True), self._as_additions]
+        for way in ways:
+            if (projections := self._tried(way)) is not None:
+                return projections
+        if layers := self._layers():
+            projections = []
+            for layer in layers:
+                self._layer = layer
+                projections += [it._replace(rows=layer) for it in self._whole()]
+            return projections
+        # This comes last, since it rounds after each term.
+        if (projections := self._tried(partial(self._as_additions, by_term=True))) is None:
+            problem = "several values differ between synapses, but are not just factors of what they add"
+            fix = f"write it as in g_post += w*(...), or give a neuron up to {_MOST_LAYERS} with one delay"
+            raise refusal(self._wiring.synapses, problem, fix)
         return projections
+
+    def _tried(self, way: _Way) -> list[_Projection] | None:
+        with contextlib.suppress(_DiffersError):
+            if (projections := way()) is not None:
+                return projections
+        self._drawn = {}
+        return None
 
     def _may_follow_rule(self) -> bool:
         """Tell whether the ranks can draw its synapses with their delays."""
@@ -171,8 +188,8 @@ class StaticPathway:
         wiring.fixed.add(code.variables[name])
         return drawn
 
-    def _layers(self, differing: str) -> list[NDArray[np.int64]]:
-        """Part the synapses into each neuron's first, second and so on, in Brian's order."""
+    def _layers(self) -> list[NDArray[np.int64]]:
+        """Part the synapses into each neuron's first, second and so on, if those can keep Brian's order."""
         code, wiring = self._code, self._wiring
         receivers = wiring.neurons(self._end)
         rows = order_by(receivers, wiring.neurons(sender_of(self._pathway)))
@@ -181,14 +198,11 @@ class StaticPathway:
         is_ordered = not np.ndim(wiring.delays(self._pathway)) or not layers.any()
         only_adds = all(code.only_adds_to(code.variables[it]) for it in code.written)
         if layers.max() >= _MOST_LAYERS or not (is_ordered or only_adds):
-            subject = "a value" if differing.startswith("_") else differing
-            problem = f"{subject} differs between synapses, but is not just a factor of what they add"
-            fix = f"write it as in g_post += w*(...), or give a neuron up to {_MOST_LAYERS} with one delay"
-            raise refusal(wiring.synapses, problem, fix)
+            return []
         return [rows[layers == it] for it in range(layers.max() + 1)]
 
-    def _as_additions(self) -> list[_Projection] | None:
-        """Return a projection for each statement, if they only add."""
+    def _as_additions(self, *, by_term: bool = False) -> list[_Projection] | None:
+        """Return a projection for each statement or for each of its terms, if they only add."""
         self._begin(knows_parts=False)
         additions = []
         for statement in self._code.statements:
@@ -198,14 +212,16 @@ class StaticPathway:
                 continue
             if statement.op not in ("+=", "-="):
                 return None
-            added = self._split(statement.expr)
-            if isinstance(added.weights, Distribution) and np.dtype(statement.dtype).kind != "f":
-                return None
-            if added.factor.draws or added.factor.reads & self._changed:
-                return None
-            factor = form("-{}", added.factor) if statement.op == "-=" else added.factor
-            additions.append((statement.var, added._replace(factor=factor)))
-        return [self._adding(name, it) for name, it in additions if it.chance > 0]
+            tree, is_float = parse(statement.expr), np.dtype(statement.dtype).kind == "f"
+            for term, is_negative in _terms(tree) if by_term and is_float else [(tree, False)]:
+                weights, factor, chance = self._split(ast.unparse(term))
+                is_summed = isinstance(weights, Distribution)
+                if factor.reads & self._changed or (is_summed and (factor.draws or not is_float)):
+                    return None
+                factor = form("-{}", factor) if is_negative != (statement.op == "-=") else factor
+                weights = np.broadcast_to(weights, len(chance)) if _is_list(chance) else weights
+                additions.append((statement.var, _Addition(weights, factor, chance)))
+        return [self._adding(name, it) for name, it in additions if np.any(it.chance > 0)]
 
     def _adding(self, name: str, added: _Addition) -> _Projection:
         variable, condition, (weights, factor, chance) = self._read(name), self._condition(name), added
@@ -220,9 +236,12 @@ class StaticPathway:
         receptor = self._receptors.adding(variable, self._code.variables[name].dtype, amount, condition)
         return _Projection(receptor, weights if has_weights else 1, chance)
 
-    def _whole(self) -> list[_Projection]:
-        """Return one projection, whose receptor runs all statements as they stand."""
-        self._begin(knows_parts=self._layer is None)
+    def _whole(self, *, by_name: bool = False) -> list[_Projection]:
+        """Return one projection, whose receptor runs all statements as they stand.
+
+        The weight is as much of an expression as is known before the run, or else just one array `by_name`.
+        """
+        self._begin(knows_parts=self._layer is None, by_name=by_name)
         statements = []
         for statement in self._code.statements:
             if self._code.is_array(name := statement.var):
@@ -237,12 +256,13 @@ class StaticPathway:
         receptor = self._receptors.in_order(statements, has_weights=has_weights)
         return [_Projection(receptor, self._weights if has_weights else 1)]
 
-    def _begin(self, *, knows_parts: bool) -> None:
+    def _begin(self, *, knows_parts: bool, by_name: bool = False) -> None:
         """Start a pass over the statements. If it `knows_parts` of expressions, one of those may differ."""
         self._translator = Translator(
             self._pathway, self._population.program, self._read, draws_by_spike=True
         )
         self._translator.known = self._known_part if knows_parts else None
+        self._by_name = by_name
         self._weights: NDArray[np.float64] | None = None
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
@@ -257,12 +277,12 @@ class StaticPathway:
         """Return an expression as a number or as the spike's weight, if it is known before the run."""
         if (values := self._evaluated(expression)) is None:
             return None
-        if lose_bits(values):
-            raise refusal(self._wiring.synapses, f"{expression} has more than 53 bits", "make it a float")
         if not _is_list(values):
             return number(values)
+        if lose_bits(values):
+            raise refusal(self._wiring.synapses, f"{expression} has more than 53 bits", "make it a float")
         if not np.isfinite(values).all() or not (self._weights is None or (self._weights == values).all()):
-            raise _DiffersError(expression if expression.isidentifier() else "_")
+            raise _DiffersError
         self._weights = values.astype(np.float64)
         return WEIGHT._replace(is_whole=values.dtype.kind in "biu")
 
@@ -293,7 +313,7 @@ class StaticPathway:
             elif (values := self._evaluated(text)) is not None:
                 weights = weights / values if is_divisor else weights * values
             elif not is_divisor and (passes := self._chance_of(factor)) is not None:
-                chance *= min(max(passes, 0), 1)
+                chance = chance * np.clip(passes, 0, 1)
                 self._population.program.draws = True
             else:
                 rest = form("{} / {}" if is_divisor else "{} * {}", rest, self._translator.term(factor))
@@ -304,20 +324,21 @@ class StaticPathway:
             else _Addition(weights, rest, chance)
         )
 
-    def _chance_of(self, node: ast.expr) -> float | None:
-        """Return the p of `rand() < p`, if it is one number."""
+    def _chance_of(self, node: ast.expr) -> Any:
+        """Return the p of `rand() < p`, if that is known before the run."""
         match node:
             case ast.Call(ast.Name("int"), [inner]):
                 return self._chance_of(inner)
             case ast.Compare(ast.Call(ast.Name("rand"), []), [ast.Lt() | ast.LtE()], [bound]):
-                chance = self._evaluated(ast.unparse(bound))
-                return None if chance is None or np.ndim(chance) else float(chance)
+                return self._evaluated(ast.unparse(bound))
         return None
 
     def _evaluated(self, expression: str) -> Any:
         """Return the values of an expression, or `None` if the receptor has to work it out."""
         code, known, names = self._code, dict(self._known), get_identifiers(expression)
         if any(np.ndim(known.get(it, 0)) for it in names):
+            if self._by_name and not code.is_array(expression):
+                return None
             # The synapses are listed anyway, so the neurons' fixed values can go into their weights too.
             self._add_fixed_values(names, known)
         if not is_known(expression, code.variables, known):
@@ -340,7 +361,7 @@ class StaticPathway:
             if not np.ndim(values := self._known[name]):
                 return number(values)
             if self._layer is None:
-                raise _DiffersError(name)
+                raise _DiffersError
             by_neuron = np.full(self._population.size, values[self._layer[0]])
             by_neuron[self._wiring.neurons(self._end)[self._layer]] = values[self._layer]
             return self._population.parameter(by_neuron)
@@ -398,20 +419,31 @@ def _rows_of_each(neurons: NDArray[np.int64], senders: NDArray[np.int32]) -> tup
     return places, order[np.arange(len(places)) + (ends - np.cumsum(ends - starts))[places]]
 
 
-def _carrying(weights: NDArray[np.float64], chance: float, name: str) -> dict[str, Any]:
+def _carrying(weights: NDArray[np.float64], chance: Any, name: str) -> dict[str, Any]:
     """Return the keys of a projection whose synapses pass on these weights, each with some `chance`.
 
     The weights are a parameter, since the engine would order the synapses of two neurons by their `w`.
     """
-    unit, fails = unit_for(weights), f" * int(rand() < {chance!r})" * (chance < 1)
-    definition = SynapseModel(
-        name, "w : 1", params={"amount": 0}, on_pre=f"weight = amount * {unit!r}{fails}", has_weight=False
-    )
-    return {"weight": 1, "synapse_model": definition, "params": {"amount": weights / unit}}
+    unit = unit_for(weights)
+    params, passed = {"amount": weights / unit}, f"weight = amount * {unit!r}"
+    if np.any(chance < 1):
+        params, passed = params | {"chance": chance}, f"{passed} * int(rand() < chance)"
+    definition = SynapseModel(name, "w : 1", params=dict.fromkeys(params, 0), on_pre=passed, has_weight=False)
+    return {"weight": 1, "synapse_model": definition, "params": params}
 
 
 def _is_list(values: Any) -> bool:
     return isinstance(values, np.ndarray) and values.ndim > 0
+
+
+def _terms(node: ast.expr, *, is_negative: bool = False) -> Iterator[tuple[ast.expr, bool]]:
+    """Yield the terms of a sum or a difference, each with whether it is subtracted."""
+    match node:
+        case ast.BinOp(left, ast.Add() | ast.Sub() as operator, right):
+            yield from _terms(left, is_negative=is_negative)
+            yield from _terms(right, is_negative=is_negative != isinstance(operator, ast.Sub))
+        case _:
+            yield node, is_negative
 
 
 def _factors(node: ast.expr, *, is_divisor: bool = False) -> Iterator[tuple[ast.expr, bool]]:
