@@ -17,8 +17,9 @@ Each front's table is code, and a test holds the manual to it. For NEST and PyNN
 | PyNN: a stopped source ignores changes until `reset` | Only a change that acts wholly in the past. A current that is given a later `start` and `stop` goes on as with NEST. The manual's line is deleted |
 | PyNN: rare delays below a step, and weights of the wrong sign, are drawn again | NEST's backend raises an error on such a draw. So every network that it runs has just the law that Ranvier draws from |
 | PyNN: equal connectors with one generator give the same pairs | So they do with NEST's backend |
-| PyNN: `w_max` has the wrong sign for an inhibitory conductance, by a test's comment | Learning agrees. Only `set(w_max=...)` differs, and there NEST's backend raises an error. The random scripts now draw such synapses |
+| PyNN: `w_max` has the wrong sign for an inhibitory conductance, by a test's comment | Learning agrees. Only a `set` can differ, and there NEST's backend raises an error. The random scripts now draw such synapses |
 | NEST: `min_delay` beyond 4 million random delays | [It is a likely draw](bugs/nest-large-layers-were-only-sampled.md) |
+| PyNN: 12 random scripts of an earlier search differed, and not all were explained | Those scripts were not kept, so they could not be traced. 600 of `tests/pynn/random_scripts.py` were run with the fixes of `tau_syn` and of half steps: 599 agreed to 10⁻⁴, and in one NEST's backend raised that error. They do not draw the rows of the table |
 
 ## What is left
 

@@ -7,12 +7,14 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 import numpy as np
 
 from ranvier import _command, _holders, _native, _request
+from ranvier._room import once_there_is_room
 from ranvier._temporary import TemporaryStore, is_worker, removed_if_killed
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, given, parse
@@ -205,19 +207,17 @@ def _launch(
             what["seed"] = model._seed
         if model._waiting or model._left or unsaved:
             model = _with_variables(model, store, what, unsaved)
+    # By the time that a command in the background reads its model and its parent, they may have been changed.
+    if background and parent:
+        start = _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
+        what["start_from"] = _request.as_now(parent, start)
     with contextlib.ExitStack() as inputs:
-        named = _model_file(model, inputs, store if launcher else None) if isinstance(model, Model) else model
-        if background:
-            # By the time that the command reads its model and its parent, the script may have changed them.
-            if text and not isinstance(model, Model) and Path(places[0]).is_file():
-                named = _inputs_folder(inputs, store if launcher else None) / "model.json"
-                with _writing():
-                    named.write_text(text, encoding="utf-8")
-            else:
-                named = named if isinstance(model, Model) else _request.as_now(named)
-            if parent:
-                start = _request.start_of(parent, store, overwrite=bool(what["overwrite"]))
-                what["start_from"] = _request.as_now(parent, start)
+        if isinstance(model, Model):
+            named: Run | Place = _written(model, inputs, store if launcher else None)
+        elif background and text and Path(places[0]).is_file():
+            named = _written(text, inputs, store if launcher else None)
+        else:
+            named = _request.as_now(model) if background else model
         # Temporary stores must last until the command has read them.
         read = model, [TemporaryStore.holding(place) for place in places]
         inputs.callback(lambda: read)
@@ -325,9 +325,8 @@ def plan(
         flags += _command.flags({"sets_weights": sets_weights})
         names = *Layout.__annotations__, "duration", "window", "round_trip", "delays_from", "store_rate"
         keywords = {it.replace("_", "-"): it for it in (*names, "keep_state_every", "keep_state_at", "out")}
-        return parse(
-            _command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError, keywords=keywords)
-        )
+        file = _written(model, inputs) if isinstance(model, Model) else _command.location(model)
+        return parse(_command.call(["plan", file, *flags, "--json"], RunError, keywords=keywords))
 
 
 def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> None:
@@ -348,11 +347,11 @@ def _checked(model: Model | Run | Place, stores: Sequence[str] = ()) -> tuple[fl
     )
 
 
-def _model_file(model: Model | Place, inputs: contextlib.ExitStack, shared_store: str | None = None) -> str:
-    """Return the path of a model file that lasts as long as `inputs`."""
-    if not isinstance(model, Model):
-        return _command.location(model)
-    return str(_write_model(model, _inputs_folder(inputs, shared_store) / "model.json"))
+def _written(model: Model | str, inputs: contextlib.ExitStack, shared_store: str | None = None) -> str:
+    """Write a model, or its JSON, to a file that lasts as long as `inputs`, and return the path of that."""
+    with_room = partial(once_there_is_room, is_in_store=bool(shared_store))
+    path = with_room(lambda: _inputs_folder(inputs, shared_store)) / "model.json"
+    return str(with_room(lambda: _write_model(model, path)))
 
 
 def _inputs_folder(inputs: contextlib.ExitStack, shared_store: str | None) -> Path:
@@ -372,9 +371,9 @@ def _inputs_folder(inputs: contextlib.ExitStack, shared_store: str | None) -> Pa
     return Path(folder)
 
 
-def _write_model(model: Model, path: Path) -> Path:
+def _write_model(model: Model | str, path: Path) -> Path:
     with _writing():
-        path.write_text(model._to_json(path.parent), encoding="utf-8")
+        path.write_text(model if isinstance(model, str) else model._to_json(path.parent), encoding="utf-8")
     return path
 
 

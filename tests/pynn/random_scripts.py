@@ -221,6 +221,9 @@ class Script:
             # PyNN's own assemblies have wrong distances.
             is_by_distance = callable(weight) and isinstance(projection.post, self.sim.Assembly)
             projection.set(weight=0.0 if is_by_distance else weight)
+        elif projection.receptor_type == "inhibitory" and projection.post.conductance_based:
+            # NEST's backend can raise an error about the sign of `w_max` here.
+            return
         elif len(set(projection.get("delay", "list", with_address=False))) == 1:
             projection.set(A_plus=self.random.uniform(0.01, 0.1), A_minus=0.03)
 
