@@ -53,3 +53,10 @@ Three cases had been expected to stay.
 ## The test
 
 `tests/disturbing.py` runs a seeded script undisturbed, then four times on one store with two faults at drawn records of the log, and then beside a second writer. It serves the package and the three fronts.
+
+On the release before these rules, 26 of 40 scripts of the package failed. Among them were a wrong outcome in a second pass with `overwrite`, the refusal after an early crash, the repeated `run`, and the refusal after a calming. Beside a second writer, 1 of 30 got other spikes in silence.
+After the rules had been built from their reports, some 200 scripts found five more faults in them or beside them: [three after a runaway](bugs/a-read-after-a-kept-runaway-raised.md), [one of `overwrite`](bugs/overwrite-computed-a-fronts-later-segments-again.md), and a replay for reading that outlived a change of the model, so that the script never opened the run that was to give way.
+That last one showed only once the faults were also aimed at the moment when a run begins. At records of the log alone, no script had met the early crash, even on the old release.
+
+A second writer uses the script's `window`. With another, its commits begin the count of the rate limit anew, as documented, and the script's next verdict can differ.
+The test has no full store and no store of an earlier release, which have tests of their own. It polls for its moment, so one seed does not always strike at the same step.

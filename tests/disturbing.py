@@ -86,6 +86,8 @@ class Script:
     time: str
     store: str
     block: str = "if True:"
+    # A launch with another would begin the count of the rate limit anew.
+    window: float | None = None
 
     def text(self) -> str:
         calls = [f"    _say(lambda: {line})" for line in [*self.body, "None"]]
@@ -237,6 +239,7 @@ class Disturbing:
         except rv.NoRunError:
             return None
         how = ["--out", store, "--duration", until, "--threads=1"]
+        how += [f"--window={self._script.window}"] if self._script.window else []
         if act == "extend":
             command("run", store, *how)
         else:

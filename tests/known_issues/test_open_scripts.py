@@ -71,3 +71,21 @@ def test_a_signal_to_the_own_machine_stops_a_script_that_has_a_guest(lab: Lab, c
         lab.wait_for(lambda: own not in [it["pid"] for it in simulation.results.status()["machines"]])
         said = refusal(lambda: getattr(simulation, call)(1))
     require("stopped by a signal" in said, "the script goes on")
+
+
+@fails_with("is_deleted", True, control=False)
+def test_a_script_hears_of_its_runaway_again_without_the_retired_run(is_deleted: bool) -> None:
+    """Only that run says which model has run away."""
+
+    def script() -> None:
+        cell = (model := rv.Model(rate_limit=100)).add_population("E", 1, params={"I_e": 5000})
+        with rv.Simulation(model, "store", **QUIET) as simulation:
+            with suppress(rv.RunawayError):
+                simulation.run(300)
+            cell.set(I_e=400)
+            simulation.run(300)
+
+    script()
+    if is_deleted:
+        rv.remove("store", retired=rv.open("store").status()["retired"][0]["run"])
+    require(not (said := refusal(script)), said)

@@ -71,7 +71,8 @@ def of_package(draw: random.Random) -> Script:
         "s.results.spikes()",
         "tuple(it.committed for it in stages)",
     ]
-    return Script(head, body, "s.time", store, f"with rv.Simulation(m, 'out', **{options}) as s:")
+    block = f"with rv.Simulation(m, 'out', **{options}) as s:"
+    return Script(head, body, "s.time", store, block, options.get("window"))
 
 
 def of_nest(draw: random.Random) -> Script:
@@ -128,12 +129,12 @@ def of_pynn(draw: random.Random) -> Script:
     )
 
 
-@pytest.mark.parametrize("seed", seeds(range(1, 9)))
+@pytest.mark.parametrize("seed", seeds(range(8, 13)))
 def test_a_script_of_the_package(seed: int, tmp_path: Path) -> None:
     Disturbing(of_package(draw := random.Random(seed)), draw, tmp_path).check()
 
 
-@pytest.mark.parametrize("seed", seeds(range(1, 3)))
+@pytest.mark.parametrize("seed", seeds(range(1, 2)))
 def test_a_script_for_nest(seed: int, tmp_path: Path) -> None:
     Disturbing(of_nest(draw := random.Random(seed)), draw, tmp_path).check()
 

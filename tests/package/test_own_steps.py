@@ -128,3 +128,15 @@ def test_a_script_that_reads_before_its_first_step_goes_on_from_a_run_without_co
     assert rv.open("store").committed == 10 * is_fork
     assert first_inputs("store", is_fork=is_fork) == first_inputs("calm", is_fork=is_fork) != []
     assert rv.open("calm").status()["retired"] == []
+
+
+def test_a_script_that_has_ended_between_two_changes_before_its_first_step_goes_on() -> None:
+    def script(store: str, sizes: list[int]) -> int:
+        with rv.Simulation(model := one_listed_synapse(), store, **QUIET) as simulation:
+            for size in sizes:
+                simulation.weights()
+                model.add_population(f"of {size}", size, params={"I_e": 900})
+            return len(simulation.run(50).spikes()) if len(sizes) == 3 else 0
+
+    script("store", [1, 2])
+    assert script("store", [1, 2, 3]) == script("calm", [1, 2, 3]) > 0

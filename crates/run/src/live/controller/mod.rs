@@ -81,8 +81,8 @@ struct Course {
     calmed_at: Option<Step>,
     /// Whether any call has taken the run further.
     has_computed: bool,
-    /// Has the present state, if the script has read that from a run which no launch of its model could open.
-    stored_state: Option<Replay>,
+    /// Has the present state, if the script has read that from a run which no launch of this model could open.
+    stored_state: Option<(Arc<Model>, Replay)>,
     examined: Option<RunId>,
     /// Whether that run is one that does not [tell its own inputs](ranvier_store::RunHeader::tells_own_inputs).
     is_old: bool,

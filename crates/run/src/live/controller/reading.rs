@@ -1,5 +1,7 @@
 //! Reading the network: from the ranks, or from what the store has.
 
+use std::sync::Arc;
+
 use ranvier_model::{Answer, Query};
 use ranvier_request::other_numerics;
 
@@ -69,11 +71,15 @@ impl Controller {
         if self.course.steered.is_some() {
             return Ok(None);
         }
-        self.course.stored_state.take_if(|it| it.step() != step);
+        // A later model may be the run's. Its launch then opens the run, and so makes that give way as it did the first time.
+        let first = self.stage.first.clone();
+        self.course
+            .stored_state
+            .take_if(|(model, replay)| replay.step() != step || !Arc::ptr_eq(model, &first));
         if self.course.stored_state.is_none() {
-            self.course.stored_state = self.stored_state().await?;
+            self.course.stored_state = self.stored_state().await?.map(|replay| (first, replay));
         }
-        let Some(replay) = &mut self.course.stored_state else { return Ok(None) };
+        let Some((_, replay)) = &mut self.course.stored_state else { return Ok(None) };
         Ok(Some(replay.read_with(&self.asked.network(&self.stage).await?, query)?))
     }
 
