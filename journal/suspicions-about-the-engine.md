@@ -43,14 +43,3 @@ NEST has no one answer there, so no change of the neuron can give it. The manual
 | Drop what waits for a target whose synapses all become 0 | A lesion of some sources would then act otherwise than one of all |
 
 Each would also give other results than NEST, whose spikes keep their weights too, so `ranvier.nest` would need the present way beside it. A projection with one delay and no `latency` has no such spikes.
-
-## Still open
-
-**A weight that passes 10³⁰⁸ between two events and returns ends the run only if a commit falls there.** Nothing wrong is committed. No option was built:
-
-| option | why not |
-|---|---|
-| Let a commit pass if `w` is finite again later | The state would hold an infinite weight, which is promised never to be committed |
-| Have each event refuse variables above 10³⁰⁰ | A slow equation, a large parameter or a product gains more than the factor of 10⁸ that is left |
-| Have each event look back over the steps since the last | That is exact, and makes an event cost as much as all its steps |
-| Have each event check the sum of the sizes of the solution's terms | That bounds `w` for terms that decay, at a few operations for rules without bounds. It is the most promising, but a chain that is solved by divided differences has no such terms |

@@ -57,6 +57,32 @@ def test_a_value_that_arises_between_events_ends_the_run_for_any_windows(
     assert rv.open("store").committed < from_ms
 
 
+@pytest.mark.parametrize(("window", "pre"), [(5, []), (1000, []), (1000, [900])])
+@pytest.mark.parametrize(
+    ("drive", "safe", "huge"),
+    [
+        ("(x + y - w)/ms", 1e300, 1e308),
+        ("(1e5*x*y*z - w)/ms; dz/dt = (1 - z)/(50*ms)", 1e150, 1e153),
+        ("(z - w)/(20*ms); dz/dt = (1e100*x - z)/(10*ms)", 1e200, 4e208),
+    ],
+)
+def test_a_weight_that_overflows_for_a_while_ends_the_run_for_any_windows(
+    drive: str, safe: float, huge: float, window: int, pre: list[int]
+) -> None:
+    """It would be finite again at the spike, and at the run's end."""
+    lines = f"dx/dt = -x/(100*ms); dy/dt = -y/(90*ms); dw/dt = {drive}".split("; ")
+
+    def run(start: float) -> rv.Run:
+        rule = own(
+            "; ".join(f"{it} : 1" for it in lines), initial=f"x = {start:g}; y = x", on_pre="weight = 0*w"
+        )
+        return rv.run(pair([pre], synapse_model=rule), None, 1000, window=window, **QUIET)
+
+    assert 1e280 < run(safe).weights().weight[0] < 1e308
+    with pytest.raises(rv.RanvierError, match=r"w .* became (inf|NaN)"):
+        run(huge)
+
+
 def test_one_of_several_spikes_of_a_modulator_cannot_hide_the_result_of_another() -> None:
     rule = own("w : 1; x : 1; n : 1", on_modulator="n += 1; x = sqrt(abs(n - 5) - 1)")
     with pytest.raises(rv.RanvierError, match=r"x .* became NaN"):

@@ -67,9 +67,18 @@ impl<'a> Lowering<'a, '_> {
         self.variables[self.weight].derivative = slope.filter(|_| is_learning);
         let solved = between::solve(self.scope.graph, &self.variables, elapsed, is_of_target);
         self.variables[self.weight].derivative = slope;
-        let mut values = solved?;
+        let solved = solved?;
+        let mut values = solved.values.clone();
         if is_learning && slope.is_some() {
             values[self.weight] = self.bounded(values[self.weight]);
+            if self.bounds.contains(&None) {
+                // A weight that may have overflowed stays infinite. Or else only a commit at that very time would find it.
+                let (graph, weight) = (&mut *self.scope.graph, values[self.weight]);
+                let reach = solved.reach(graph, &self.variables[self.weight], elapsed.ms);
+                let [is_safe, is_finite] = [reach, weight].map(|it| graph.is_finite(it));
+                let overflowed = graph.select(is_finite, f64::INFINITY, weight);
+                values[self.weight] = graph.select(is_safe, weight, overflowed);
+            }
         }
         Ok(values)
     }

@@ -48,13 +48,41 @@ pub struct Elapsed {
     pub dt_ms: f64,
 }
 
+/// The variables of a synapse after some time.
+pub struct Solution {
+    pub values: Vec<Id>,
+    /// The course of each that has an equation, by its value at the beginning.
+    courses: Courses<divided::Convolution>,
+}
+
+impl Solution {
+    /// A bound on the size that a `variable` with an equation has had at any time in the last `elapsed_ms`, but for exponential
+    /// growth. It never falls as time passes.
+    pub fn reach(&self, graph: &mut Graph, variable: &StateVariable, elapsed_ms: Id) -> Id {
+        let mut sizes = Vec::new();
+        for term in self.courses[&variable.value].iter().flatten() {
+            // A convolution is at most the peak of one exponential times the integrals of the others.
+            let mut size = graph.abs(term.factor());
+            for &rate in &term.rates[1..] {
+                let decay = graph.min(rate, 0.0);
+                let decay = graph.abs(decay);
+                let lifetime_ms = graph.divide(1.0, decay);
+                let integral = graph.min(lifetime_ms, elapsed_ms);
+                size = graph.multiply(size, integral);
+            }
+            sizes.push(size);
+        }
+        graph.sum(sizes)
+    }
+}
+
 /// The `variables` after some time has `elapsed`. Of some slots it is known that each `is_of_target`.
 pub fn solve(
     graph: &mut Graph,
     variables: &[StateVariable],
     elapsed: Elapsed,
     is_of_target: impl Fn(Slot) -> bool,
-) -> Result<Vec<Id>> {
+) -> Result<Solution> {
     let mut values = Vec::from_iter(variables.iter().map(|it| it.value));
     let mut unsolved =
         Vec::from_iter((0..variables.len()).filter_map(|nth| Some((nth, variables[nth].derivative?))));
@@ -114,7 +142,7 @@ pub fn solve(
         expanded_courses.insert(*value, expanded.flatten());
         divided_courses.insert(*value, Some(divided));
     }
-    Ok(values)
+    Ok(Solution { values, courses: divided_courses })
 }
 
 /// Whether [`solve`] takes these `variables`.
