@@ -14,3 +14,6 @@ and when it comes depends on the clock. So any run with `--no-replan` could chan
 and so rested on the bug. It now plays the same schedules with the default. `heirs_that_have_to_keep_their_neurons_are_chosen_for_the_rest_of_the_run` checks the choice of heirs.
 
 **Cost.** None without the option. With it, the replay may have fewer heirs.
+
+**Checked again.** The test that had failed passed 17 times in a row, with its 16 models each time, on 32 cores with a load of 60 to 120. At the earlier rate of 3 in 13, that has a chance of under 2%.
+CI's own message is lost, so it remains an inference that CI met this cause and no other.
