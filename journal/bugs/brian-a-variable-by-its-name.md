@@ -11,7 +11,10 @@ A drawn `delay` was taken for a drawn weight, which has another stream. Each end
 
 **Fix.** A synapse model has one variable for each array and way of indexing it. A delay is never drawn as a weight. Statements that share a random number stay together in the synapse. The sign of `-=` goes into the receptor.
 
-**Test.** `test_a_synapse_reads_the_delay_that_was_drawn_for_it` in `tests/brian/test_values.py`, `test_a_draw_is_the_same_wherever_it_is_used` in `tests/brian/test_synapses.py`, and the subexpressions,
+That went too far in one case, which a second independent test found. Brian loads each name once, so a subexpression misses what the same event has changed before it, the decay of a trace included.
+With `on_post="w += ltp"` the device gave 0.447, which the author meant, and Brian 0.577. Such a name now reads the one variable as it was before the event. Only with NumPy, in a pathway that also changes a neuron, does Brian load it anew, and so does the device.
+
+**Test.** `test_a_subexpression_has_the_values_from_before_the_event` and `test_a_synapse_reads_the_delay_that_was_drawn_for_it` in `tests/brian/test_values.py`, `test_a_draw_is_the_same_wherever_it_is_used` in `tests/brian/test_synapses.py`, and the subexpressions,
 booleans and tables of `tests/brian/exact_scripts.py`.
 
 **Cost.** Code that reads a drawn `delay` lists the synapses.

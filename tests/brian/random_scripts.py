@@ -36,6 +36,7 @@ PLASTIC = [
     ("w : volt\ndx/dt = (1 - x)/(20*ms) : 1 (event-driven)", "sent = 0.4*x; x -= sent; g += 4*w*sent", None),
     ("w : volt\nlast : second", "g += w*(t - last)/(t - last + 2*ms); last = t", "last = t - ms"),
     (TRACES + "\nroom = 1 - w/mV : 1", "g += w; a += 0.02*mV; w -= b*w/mV", "b += 0.03*mV; w += a*room"),
+    (TRACES + "\ngrowth = a*(1 - w/mV) : volt", "g += w; a += 0.02*mV", "b += mV; w *= 0.99; w += growth"),
     ("w : volt\nx : 1\nsent = w*x : volt", "x += 0.3*(1 - x); g += 2*sent", "x *= 0.5"),
     (
         "w : volt\nx : 1\nlast : second",

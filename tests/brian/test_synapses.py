@@ -188,3 +188,15 @@ def test_each_static_synapse_may_have_its_own_chance_or_noise(code: str, varianc
         run(1*ms)""")["G.v"]
     assert ours.mean() == pytest.approx(400 * -0.6, abs=5 * np.sqrt(variance))
     assert ours.var() == pytest.approx(400 * variance, rel=5 * np.sqrt(2 / 400))
+
+
+@pytest.mark.parametrize("delay", ["", ", delay={'post': ms}"])
+@pytest.mark.parametrize("on_post", ["q += 1; w += ltp", "q += 1; w *= 0.9; w += 0.1*room"])
+def test_a_subexpression_has_the_values_from_before_the_event(on_post: str, delay: str) -> None:
+    assert_as_in_brian(f"""{GROUP}
+S = Synapses(G, G, '''w : 1
+    dp/dt = -p/(5*ms) : 1 (event-driven)
+    dq/dt = -q/(5*ms) : 1 (event-driven)
+    ltp = 0.01*p*(1 - w) : 1
+    room = 0.2 - w : 1''', on_pre="g += w; p += 1", on_post={on_post!r}{delay}){WIRED}
+run(12*ms)""")

@@ -130,6 +130,15 @@ class Code:
         is_read = any(self.variables[it] is array for it in self.read)
         return bool(operators) and operators <= {"+=", "-="} and not is_read
 
+    def is_loaded_once(self, name: str) -> bool:
+        """Tell whether a name keeps the value from before the statements, even if they change its array.
+
+        Within a subexpression of a pathway, an array has a name of its own, which Brian loads once. Only if
+        the pathway changes a neuron does Brian with NumPy load it for each statement.
+        """
+        is_own = self.template == "synapses" and all(self.indices[it] == OWN for it in self.written)
+        return is_own and name not in self.written
+
     def is_linked(self, name: str, group: Any, end: str = OWN) -> bool:
         """Tell whether an array is other than each neuron's own, for a group that is indexed by `end`."""
         array = self.variables[name]

@@ -204,7 +204,7 @@ class LearningRule:
 
     def _run(self, task: Task, index: Term, values: dict[str, Term]) -> dict[str, Term]:
         """Apply a task's statements to the `values`, and return its temporaries."""
-        code = task.codeobj
+        code, first = task.codeobj, dict(values)
 
         def present(name: str) -> Term:
             if name != "lastupdate" or not self._sides:
@@ -216,7 +216,8 @@ class LearningRule:
         def read(name: str) -> Term:
             if clock_of(array := code.variables[name]):
                 return self.program.named(self._timeline.time(array, index, task.phase))
-            return values.get((before := present(name)).text, before)
+            seen = first if task.runner.codeobj.is_loaded_once(name) else values
+            return seen.get((before := present(name)).text, before)
 
         translator = Translator(task, self.program, read)
         for statement in code.statements:

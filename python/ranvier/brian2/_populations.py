@@ -353,11 +353,16 @@ class Population:
         Returns:
             Its temporaries, and what unfolded synapses add to the variables of their neurons.
         """
-        code, additions = runner.codeobj, dict[str, Term]()
+        code, additions, first = runner.codeobj, dict[str, Term](), dict(self._values)
 
         def read(name: str) -> Term:
-            is_linked = code.is_linked(name, self.group)
-            return self.linked(runner, name) if is_linked else self._value(code.variables[name], runner)
+            if code.is_linked(name, self.group):
+                return self.linked(runner, name)
+            if runner.runner.codeobj.is_loaded_once(name):
+                return first.get(self.state.get(code.variables[name], "")) or self._before(
+                    code.variables[name], runner
+                )
+            return self._value(code.variables[name], runner)
 
         translator = Translator(runner, self.program, read)
         if isinstance(part := runner.group, Subgroup):

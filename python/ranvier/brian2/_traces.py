@@ -51,6 +51,11 @@ def sides_of_traces(events: list[Task], wiring: Wiring, schedule: Schedule) -> d
     is_unseen = len(uses_of_time) == 2 * len(arrays) and all(
         it.codeobj.used.isdisjoint(arrays) for it in others
     )
+    # Within a subexpression a variable may be as the last event of either side has left it.
+    codes = [it.codeobj for it in events]
+    is_unseen &= not any(
+        it.variables[name] in arrays and name not in it.written for it in codes for name in it.read
+    )
     return sides if is_unseen and not any(np.ndim(wiring.values(it)) for it in arrays) else {}
 
 
