@@ -76,7 +76,7 @@ class Difference(Enum):
     def report(self) -> None:
         """Warn at the line of the script, however deep in PyNN or in this package the call is."""
         frame, level = inspect.currentframe(), 1
-        while frame and frame.f_globals["__name__"].startswith(("ranvier.", "pyNN.")):
+        while frame and frame.f_globals.get("__name__", "").startswith(("ranvier.", "pyNN.")):
             frame, level = frame.f_back, level + 1
         _text.warn(f"{self.ours}, where NEST's backend {self.theirs}", level, DifferenceWarning)
 
