@@ -62,6 +62,9 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Noise without state, and sources with it](noise-without-state.md)
 - [Rules between parts of populations](parts-and-unions.md)
 - [Wiring by distance: thinning in compact cells](wiring-by-distance.md)
+- [Ordered receptors: Brian's additions, to the bit](ordered-receptors.md)
+- [Suspicions about the engine, and what came of them](suspicions-about-the-engine.md)
+- [What a saved state depends on](what-a-state-depends-on.md)
 
 ### Plans and exchange
 
@@ -138,6 +141,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Faults aimed at handovers and saves, and the tests that were replaced](checking-clock-windows.md)
 - [Joins, losses and stops within one window](losses-within-one-window.md)
 - [A stop that lacks memory lets the kernel page](paging-for-a-stop.md)
+- [A new rate limit still judges only the time from its launch](a-new-rate-limit-and-earlier-spikes.md)
 
 ### For the scientist
 
@@ -176,6 +180,11 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Waiting for a silent source](waiting-for-a-silent-source.md) (why lazy equations can name their time constants)
 - [Weights at spikes](weights-at-spikes.md) (a `weight_recorder` that does not stop the run)
 - [What ordinary users met](what-ordinary-users-met.md) (own models in NEST scripts, recorders, backups, passing errors and paging for a fork)
+- [Three rules match a script to its run](a-script-and-its-run.md)
+- [The Brian device: names, workers' stores, and interruptions](brian-state.md)
+- [What the rules for scripts do not reach](what-a-script-leaves-open.md)
+- [Where the other simulator errs](where-the-other-simulator-errs.md)
+- [Workers of a front](workers-of-a-front.md)
 
 ### A lab's many runs
 

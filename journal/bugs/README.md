@@ -109,6 +109,14 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The name of an export was not synced](the-name-of-an-export-was-not-synced.md)
 - [`verify` passed a log that had lost its end](verify-passed-a-log-without-its-end.md)
 - [Versioning that was turned on under a live run turned fencing off](versioning-turned-fencing-off.md)
+- [A copy of a run that had only its header was no run](a-copy-of-a-run-without-records-was-no-run.md)
+- [`nest.setup` kept the options of an earlier `setup`](a-front-kept-earlier-options.md)
+- [A new leader with another `--window` dropped all steps since the last commit](a-new-leader-with-other-windows-dropped-the-work.md)
+- [A stop could not page under `ulimit -v` or `ulimit -f`, and dropped its work when paging failed](a-stop-could-not-page-under-limits.md)
+- [A stop gave up while its commits, or one large part, were on their way](a-stop-gave-up-while-its-commits-were-landing.md)
+- [A stop in a run that had slowed down gave up before a loss was dealt with, and said nothing](a-stop-in-a-slowed-run-gave-up-before-a-loss-was-found.md)
+- [`verify` missed a list that a script gave after its last step](verify-missed-a-list-of-the-last-inputs.md)
+- [`verify` passed a run that was put back, whatever it had lost](verify-passed-a-run-that-was-put-back.md)
 
 ## One run's results for another's, and false reports
 
@@ -169,6 +177,17 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`run.model.synapses()` gave the network of seed 1](synapses-of-another-seed.md)
 - [The weights of a live run came without their time](weights-came-without-their-time.md)
 - [The last window of shorter results counted spikes after their end](windows-beyond-the-end.md)
+- [`rv.start` ran what its model file held later](a-job-read-its-model-late.md)
+- [A loop got the spikes of another launch](a-loop-got-the-spikes-of-another-launch.md)
+- [A read after the kept steps of a runaway raised in one pass, and answered in the next](a-read-after-a-kept-runaway-raised.md)
+- [A removed run still chose the model of the next launch](a-removed-run-chose-the-next-model.md)
+- [A `run` that was repeated after a runaway raised, and moved the time](a-repeated-run-raised-and-moved-the-time.md)
+- [A stage's `committed` was its store's end](a-stages-end-followed-its-store.md)
+- [A sweep mixed the rows of two releases in silence](a-sweep-mixed-releases-in-silence.md)
+- [A sweep gave every point the last point's connection list](a-sweep-ran-the-last-points-list.md)
+- [`model.save("~/model.toml")` made a folder called `~`](some-paths-kept-their-tilde.md)
+- [The command that continued an old run gave another experiment](the-printed-fork-was-another-experiment.md)
+- [Workers that were not forked ran on the other simulator](workers-lost-their-front.md)
 
 ## Wrong numbers
 
@@ -268,6 +287,16 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A variable named `x` replaced the position in a data frame](variable-named-x.md)
 - [The learnt weights of a union came in another order than documented](weights-of-a-union-out-of-order.md)
 - [`voltages` gave another variable, or left a population out](which-variable-is-the-voltage.md)
+- [A lazy rule took its neighbour's events for its own](a-lazy-rule-took-its-neighbours-events.md)
+- [A sparse matrix that lacked a synapse gave it a delay of 0](a-missing-sparse-entry-was-0.md)
+- [A pair in one step was forgotten if its source fell silent](a-pair-in-one-step-was-forgotten.md)
+- [`set` on a stimulus also changed what was not named](a-stimulus-kept-its-callers-array.md)
+- [A swept value was overruled in silence](a-swept-value-was-overruled.md)
+- [A switch of learning dropped the spikes in flight](a-switch-of-learning-regrouped-the-state.md)
+- [The windows decided whether a weight that overflowed for a while ended the run](a-weight-overflowed-and-returned.md)
+- [A restart decided whether normalised gap junctions were too strong](normalised-junctions-went-unchecked.md)
+- [A sweep over the seeds of a front's store repeated what its script had drawn or worked out](other-seeds-repeated-a-scripts-own-draws.md)
+- [Three neurons of the library mishandled a delay of 0](three-neurons-mishandled-a-delay-of-0.md)
 
 ## Scripts for NEST
 
@@ -303,6 +332,17 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A read between two additions took the store of the second](a-read-between-two-additions-took-a-store.md)
 - [STDP with drawn delays, or delays by distance, often could not run](stdp-with-drawn-delays-could-not-run.md)
 - [A Clopath synapse differs from NEST's, which forgets depression](nest-forgets-clopath-depression.md)
+- [A fixed degree that takes all nodes had rounded weights](nest-a-full-degree-had-rounded-weights.md)
+- [A new weight of a dopamine synapse kept the clipping of the old one](nest-a-new-dopamine-weight-kept-old-clips.md)
+- [`ranvier.nest` read learnt weights at most times only if the network fitted on one machine](nest-a-read-of-weights-needed-one-machine.md)
+- [The delay of a spatial rule without synapses counted for `min_delay`](nest-an-empty-rule-set-min-delay.md)
+- [Installed models of `ranvier.nest` depended on how the front held them](nest-installed-models-followed-the-front.md)
+- [In large layers, a node on a mask's edge or a delay at a half step could differ without the warning](nest-large-layers-were-only-sampled.md)
+- [A NEST script with a few values of a synapse's parameter was refused on its finished store](nest-projections-changed-their-order.md)
+- [Six faults of NEST gave other numbers than `ranvier.nest`, in silence](nest-quirks-passed-in-silence.md)
+- [Recorders had their events in another order than NEST's](nest-recorders-had-another-order.md)
+- [A turned rectangular mask gave other synapses than NEST, in silence](nest-turned-boxes-differed-in-silence.md)
+- [Many values of `tau_x`, or a read of `x`, ended a NEST script](nest-valid-synapses-ended-a-simulation.md)
 
 ## Wrong numbers in PyNN and SONATA
 
@@ -357,6 +397,43 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A SONATA input played the spikes of another population](sonata-input-played-other-spikes.md)
 - [A SONATA parrot repeated what arrived at its port 1](sonata-parrots-port-1.md)
 - [The delay of a SONATA type took the single precision of another group](sonata-precision-of-another-group.md)
+- [SONATA and PyNN rounded some delays at a half step up, and NEST down](half-step-delays-of-sonata-and-pynn.md)
+- [In PyNN, a new `tau_syn` of an `IF_curr_alpha` scaled the spike that had just arrived](pynn-a-new-tau-syn-scaled-an-arriving-spike.md)
+- [PyNN differed from NEST's backend with no warning](pynn-differed-from-nests-backend-in-silence.md)
+- [SONATA circuits differed from PointNet with no warning](sonata-differed-from-pointnet-in-silence.md)
+
+## The device for Brian 2
+
+- [A Brian pathway with a boolean and a constant ended with a `KeyError`](brian-a-boolean-lost-a-constant.md)
+- [A generator's spikes of one step acted by their neurons, and in Brian by their times](brian-a-generators-order.md)
+- [The Brian device knew a variable of a synapse by its name](brian-a-variable-by-its-name.md)
+- [`device.activate()` dropped `--out`](brian-activate-dropped-options.md)
+- [A subtraction in a Brian reset came before the spikes that Brian adds first](brian-additions-changed-places.md)
+- [After Ctrl-C, the same Brian script was refused](brian-ctrl-c-spoilt-the-store.md)
+- [Drawn delays kept the grid of the `dt` at which they were first read](brian-drawn-delays-on-a-grid.md)
+- [Brian's very large, very small and unrecorded values](brian-extreme-values.md)
+- [One seed gave a Brian script other noise, where Brian repeats it](brian-frozen-noise-moved.md)
+- [Brian's learning synapses passed on 0, or ended the run, when a guess was wrong](brian-guessed-scales.md)
+- [Brian's integers did not overflow, and lost bits beyond 2⁵³](brian-integers-beyond-their-type.md)
+- [A Brian script with a loop of trials was refused when it was run again](brian-model-followed-collected-names.md)
+- [The same Brian script was refused at random on its own store](brian-model-followed-sets.md)
+- [With a newer Brian, each script with `on_pre` died of an `AttributeError`](brian-other-versions.md)
+- [Two pathways of one Brian object that learn were treated as one](brian-pathways-that-learn-were-one.md)
+- [Plain static pathways of Brian were refused beyond 16 synapses onto a neuron](brian-plain-pathways-were-refused.md)
+- [Three rarer differences from Brian](brian-rarer-differences.md)
+- [The refusal of an edited Brian script could not be read or followed](brian-refusal-quoted-translation.md)
+- [A Brian network from a file was refused, or crashed](brian-restore-from-a-file.md)
+- [A rule listed its synapses in another order than Brian](brian-rule-order.md)
+- [A `connect` that draws nothing shifted the script's random numbers](brian-rule-took-a-random-number.md)
+- [What Brian's slow synapses add in one step was summed first](brian-slow-synapses-summed-first.md)
+- [Synapses that were switched on delivered spikes from before](brian-spikes-from-before.md)
+- [A Brian script saw or left stale state](brian-stale-state.md)
+- [The store of a Brian script gave weights that were neither the learnt nor the initial ones](brian-store-gave-other-weights.md)
+- [The times in a Brian script's store could not be converted](brian-store-times.md)
+- [An input that equals the threshold fired a Brian neuron, or failed to](brian-ties-with-the-threshold.md)
+- [The trials of a Brian script all got the same noise](brian-trials-had-one-noise.md)
+- [The weights that a function returned could not be read](brian-weights-outlived-synapses.md)
+- [The workers of a Brian script all took `segment000`](brian-workers-shared-a-store.md)
 
 ## Security
 
@@ -384,6 +461,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Running a model ran a program that came with it](git-runs-a-colleagues-programs.md)
 - [A link in a store led commands to files outside it](links-in-a-store.md)
 - [A SONATA circuit could take its weights from any file of the user](sonata-read-private-files.md)
+- [A script trusted whoever owned the path of an earlier store](a-script-trusted-the-path-of-an-earlier-store.md)
 
 ## Hangs and crashes
 
@@ -471,6 +549,14 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The store's copy of a list failed to stand in for its file](the-stand-in-of-a-list-failed.md)
 - [`plot.wiring` failed for a matrix of weights](the-wiring-plot-of-a-list.md)
 - [Reading weights hung in a forked worker](weights-in-a-forked-worker.md)
+- [A store that was full for a moment ended a script with a launcher](a-full-store-ended-a-script-with-a-launcher.md)
+- [A machine that had joined by hand outlived a script with a forked child](a-guest-outlived-a-script-with-a-forked-child.md)
+- [A machine that was killed as it started ended its script](a-machine-that-was-killed-as-it-started-ended-its-script.md)
+- [A nearly full disk evicted most of 16 healthy machines](a-nearly-full-disk-evicted-healthy-machines.md)
+- [After `ResetKernel`, moving the last network's folder made every later network fail](a-reset-left-its-run-open.md)
+- [A rank crashed when its next network recorded less](a-spike-probe-outlived-its-network.md)
+- [A stray `connect` blocked a live simulation for good](a-stray-connect-blocked-a-simulation.md)
+- [Leaders of 16 machines were blamed in turn for a store that failed for all](leaders-were-blamed-for-a-store-that-failed-for-all.md)
 
 ## Other broken promises
 
@@ -569,6 +655,17 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
 - [After a region was recorded, Python refused to record anything else of its population](a-recorded-region-blocked-later-recordings.md)
 - [A killed script left its model files behind](a-killed-script-left-its-model-files.md)
+- [After a crash before its runaway, a script could not calm its network](a-crash-before-a-runaway-barred-the-calming.md)
+- [A script that read before its first step was refused after an early crash](a-script-that-read-first-was-refused-after-an-early-crash.md)
+- [A summed variable kept a neuron's parameter from changing](a-summed-variable-fixed-a-neurons-parameter.md)
+- [A function could not be swept over infinity, rules, slices or paths](a-sweep-refused-a-functions-values.md)
+- [A finished loop of numerics 8 missed its stored readings](an-old-loop-missed-its-stored-readings.md)
+- [`diff` always named `run_id` among the fields that differ](diff-always-named-the-run-id.md)
+- [New stores and machines claimed to be those of the last release](new-stores-claimed-the-old-format.md)
+- [With `overwrite`, a front computed its later segments again in each pass](overwrite-computed-a-fronts-later-segments-again.md)
+- [Common slips ended in Python's own errors, or got advice that did not fit](slips-ended-in-pythons-own-errors.md)
+- [Two releases gave one warm-up two meanings](two-releases-gave-one-warm-up-two-meanings.md)
+- [A resumed run copied its values in flight for all readers at once](values-in-flight-were-copied-for-all-readers-at-once.md)
 
 ## Tests that failed now and then
 
@@ -584,3 +681,5 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
 - [The checker of fault tests needed a spike in the run's last steps](the-checker-needed-a-last-spike.md)
 - [A late commit made a launch refuse its own script](a-late-commit-made-a-launch-refuse-its-script.md)
+- [A test of spoilt heartbeats passed only when it tested nothing](a-test-of-heartbeats-passed-when-it-tested-nothing.md)
+- [The tests of memory measured the page cache](tests-of-memory-measured-the-page-cache.md)
