@@ -15,5 +15,5 @@ and so rested on the bug. It now plays the same schedules with the default. `hei
 
 **Cost.** None without the option. With it, the replay may have fewer heirs.
 
-**Checked again.** The test that had failed passed 17 times in a row, with its 16 models each time, on 32 cores with a load of 60 to 120. At the earlier rate of 3 in 13, that has a chance of under 2%.
+**Checked again.** The test that had failed passed 20 times in a row, with its 16 models each time, on 32 cores with a load of 60 to 120. At the earlier rate of 3 in 13, that has a chance of under 1%.
 CI's own message is lost, so it remains an inference that CI met this cause and no other.
