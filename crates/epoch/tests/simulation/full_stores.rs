@@ -45,7 +45,8 @@ fn a_leader_forgets_the_failure_of_a_gathered_part_that_it_needs_no_more() {
         machines[1].interrupt(Interrupt::Abort);
         sleep(5 * SECOND).await;
         world.medium.disk().weather.is_full_for_spikes = false;
-        world.settle().await;
+        world.pass(world.committed()).await;
+        sleep(3 * SECOND).await;
         assert_eq!(sizes(world).await.last(), Some(&15));
         let events = machines[0].events.borrow();
         assert!(matches!(
