@@ -43,3 +43,6 @@ NEST has no one answer there, so no change of the neuron can give it. The manual
 | Drop what waits for a target whose synapses all become 0 | A lesion of some sources would then act otherwise than one of all |
 
 Each would also give other results than NEST, whose spikes keep their weights too, so `ranvier.nest` would need the present way beside it. A projection with one delay and no `latency` has no such spikes.
+
+A run beside NEST 3.10 settled it. One spike at 10 ms went through `stdp_synapse`s with delays of 1, 3, 5 and 8 ms, and all weights were set to 0 at 12, 14, 16 or 19 ms. In both simulators all four targets got the old weight.
+So any of these options would turn NEST's answer, which is also the documented one, into another. That is no fix.
