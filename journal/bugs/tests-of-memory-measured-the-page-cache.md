@@ -15,6 +15,8 @@
 
 **The fix.** A test preloads `count_allocations.c`, which wraps `malloc` and keeps each process's peak in a file. Every limit stays as it was, and the program counts as a constant. Waste is still watched: the resident size without the program's pages must stay within the plan itself, with no factor. The tests of pools and of whole machines keep to that second measure.
 
+A second reader found two of the replacements looser than the old tests. Those in Python held the resident size only to the allocations and 50 MiB, so the counter now notes that size too. And the pages of a dry run take 15 to 20 MiB, so each test takes the end that makes it stricter.
+
 **What the count then showed.** Three margins had been narrow for reasons of the product.
 
 | test | it showed | cause | now |

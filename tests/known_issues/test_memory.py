@@ -6,7 +6,7 @@ from .expecting import fails_with, require
 from .lab import RANVIER, Lab, execute
 from .long_list import LONG_LIST, peak_and_plan
 from .models import Tree, cells, fast, firing, learning, network, stdp
-from .peaks import allocated_mib, peaks_mib
+from .peaks import peaks_mib, taken_mib
 
 
 @fails_with("relay", "iaf_psc_delta", control="parrot_neuron")
@@ -33,10 +33,10 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
 @fails_with("is_array", True, control=False)
 def test_an_array_of_weights_stays_within_the_plan(is_array: bool) -> None:
     """Each rank gets the whole array, in several copies."""
-    taken_mib, planned_mib = peak_and_plan(
+    most_mib, planned_mib = peak_and_plan(
         lambda it: it.set_weights(np.ones(LONG_LIST) if is_array else 1), sets_weights=True, ranks=8
     )
-    require(taken_mib <= 1.2 * planned_mib, f"a rank took {taken_mib} MiB of {planned_mib}")
+    require(most_mib <= 1.2 * planned_mib, f"a rank took {most_mib} MiB of {planned_mib}")
 
 
 @fails_with("exceptions", [{"neurons": [0], "value": -56}], control=None)
@@ -61,23 +61,23 @@ def test_a_network_that_fires_faster_than_estimated_stays_within_the_plan(lab: L
     delay = {"uniform": {"min": 1, "max": 40}}
     model = network([neurons], [fast("E", "E", 300, synapse_model="tsodyks2_synapse", delay=delay)])
     planned_mib = lab.plan(model, "--duration=150", "--window=50", "--threads=1")["memory_per_rank_mib"]
-    taken_mib = allocated_mib(lab, model, "--window=50", duration_ms=150)
-    require(taken_mib <= 1.2 * planned_mib + 5, f"its rank took {taken_mib} MiB of {planned_mib}")
+    most_mib = taken_mib(lab, model, "--window=50", duration_ms=150)
+    require(most_mib <= 1.2 * planned_mib + 5, f"its rank took {most_mib} MiB of {planned_mib}")
 
 
 @fails_with("count", 4000, control=4)
 def test_thousands_of_populations_stay_within_the_memory(lab: Lab, count: int) -> None:
     populations = [firing(f"P{nth}", 40_000 // count) for nth in range(count)]
     ring = [fast(f"P{nth}", f"P{(nth + 1) % count}", 10) for nth in range(count)]
-    taken_mib = allocated_mib(lab, network(populations, ring), "--memory=90MiB", duration_ms=2)
-    require(taken_mib < 90, f"a process took {taken_mib} MiB")
+    most_mib = taken_mib(lab, network(populations, ring), "--memory=90MiB", duration_ms=2)
+    require(most_mib < 90, f"a process took {most_mib} MiB")
 
 
 @fails_with("samples", 1_000_000, control=10_000)
 def test_a_long_sampled_stimulus_stays_within_the_memory(lab: Lab, samples: int) -> None:
     current = {"amplitude": {"interval": 0.1, "values": [nth % 97 for nth in range(samples)]}}
     model = network([cells("E", 2000, currents=[current])], [])
-    allocated_mib(lab, model, "--memory=700MiB", "--ranks=4", "--placement=interleaved", duration_ms=2)
+    taken_mib(lab, model, "--memory=700MiB", "--ranks=4", "--placement=interleaved", duration_ms=2)
     require(sum(peaks_mib()) < 700, f"its processes took {peaks_mib()} MiB")
 
 

@@ -8,7 +8,7 @@ from known_issues.counting import bytes_read
 from known_issues.lab import RANVIER, Lab, call, execute, ranvier
 from known_issues.long_list import peak_and_plan
 from known_issues.models import Tree, assemblies, cells, fast, firing, learning, network, stdp
-from known_issues.peaks import allocated_mib
+from known_issues.peaks import taken_mib
 
 import ranvier as rv
 
@@ -21,7 +21,7 @@ PROGRAM_MIB = 20
 def peak_mib(lab: Lab, model: Tree, allowed_mib: float, duration_ms: float) -> float:
     """That of the largest process. With fixed windows, the machine's speed decides nothing."""
     options = "--memory", f"{allowed_mib:.0f}MiB", "--window", duration_ms / 2
-    return allocated_mib(lab, model, *options, duration_ms=duration_ms)
+    return taken_mib(lab, model, *options, duration_ms=duration_ms)
 
 
 def least_mib(lab: Lab, model: Tree, duration_ms: float) -> int:
@@ -124,5 +124,5 @@ def test_a_list_whose_weights_are_read_or_set_stays_within_the_plan(sets_weights
             simulation.scale_weights(0.5)
         simulation.weights()
 
-    taken_mib, planned_mib = peak_and_plan(use, sets_weights=sets_weights)
-    assert taken_mib <= 1.2 * planned_mib
+    most_mib, planned_mib = peak_and_plan(use, sets_weights=sets_weights)
+    assert most_mib <= 1.2 * planned_mib

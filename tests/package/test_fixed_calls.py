@@ -164,7 +164,7 @@ def test_a_stage_says_the_same_when_its_script_is_run_again() -> None:
     assert rv.open("store").committed == 45
 
 
-@pytest.mark.parametrize("call", ["run", "advance"])
+@pytest.mark.parametrize("call", ["run", "advance", "weights"])
 def test_a_stray_addition_is_refused_once_and_taken_out(call: str) -> None:
     own = rv.NeuronModel("own", "dv/dt = -v/(5*ms) : mV")
     with rv.Simulation(model := driven(500), **QUIET) as simulation:
@@ -173,7 +173,7 @@ def test_a_stray_addition_is_refused_once_and_taken_out(call: str) -> None:
         model.add_population("late", 2, own).set(v=3)
         model.populations["E"].set(I_e=700, V_m=-60)
         with pytest.raises(rv.ModelError, match=r'"late" and the projection E->E.*taken out'):
-            getattr(simulation, call)(10)
+            simulation.weights() if call == "weights" else getattr(simulation, call)(10)
         ours = simulation.run(30).digest
         model.connect("E", "E", weight=np.eye(3), delay=1)
         simulation.reset()

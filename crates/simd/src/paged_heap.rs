@@ -143,6 +143,8 @@ mod tests {
             let block = heap.realloc(block, layout(1000), 3 * GROWTH_BYTES);
             assert!(heap.mapping_of(block).is_some() && block.addr().is_multiple_of(64));
             assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+            let mappings = std::fs::read_to_string("/proc/self/maps").unwrap();
+            assert!(mappings.contains(folder.path().to_str().unwrap()), "no file of its folder is mapped");
             block.add(1000).write_bytes(7, 3 * GROWTH_BYTES - 1000);
             heap.release_pages();
             heap.close();

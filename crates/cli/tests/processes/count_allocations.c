@@ -1,7 +1,8 @@
 /* For LD_PRELOAD: counts the bytes that a process holds from malloc and its relatives.
  *
- * The file allocated-PID in its working directory always has the most that it has held, as one 64-bit number. Unlike the
- * resident size, that does not depend on the page cache, on the allocator's pools, or on the kernel's approximate counters.
+ * The file allocated-PID in its working directory has two 64-bit numbers. The first is the most that it has held, which depends
+ * neither on the page cache nor on the allocator's pools. The second is its peak resident size without the pages of files, as of
+ * the last large block that it has freed. Unlike /proc, the file outlasts the process.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -11,20 +12,21 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 void *__libc_malloc(size_t), *__libc_calloc(size_t, size_t), *__libc_realloc(void *, size_t);
 void *__libc_memalign(size_t, size_t), __libc_free(void *);
 
-static _Atomic int64_t held, peak_before_main, *peak = &peak_before_main;
+static _Atomic int64_t held, peaks_before_main[2], *peak = peaks_before_main;
 
 __attribute__((constructor)) static void open_the_file(void) {
     char path[32];
     snprintf(path, sizeof path, "allocated-%d", getpid());
     int file = open(path, O_RDWR | O_CREAT | O_TRUNC, 0644);
-    if (file < 0 || ftruncate(file, sizeof *peak) != 0) abort();
-    peak = mmap(NULL, sizeof *peak, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (file < 0 || ftruncate(file, sizeof peaks_before_main) != 0) abort();
+    peak = mmap(NULL, sizeof peaks_before_main, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     close(file);
 }
 
@@ -51,7 +53,19 @@ void *realloc(void *block, size_t size) {
     return counted(moved, moved || size == 0 ? before : 0);
 }
 
+static void note_resident_size(void) {
+    char status[4096] = {0};
+    int error = errno, file = open("/proc/self/status", O_RDONLY | O_CLOEXEC);
+    if (read(file, status, sizeof status - 1) > 0) {
+        char *most = strstr(status, "VmHWM:"), *of_files = strstr(status, "RssFile:");
+        if (most && of_files) peak[1] = 1024 * (atol(most + strlen("VmHWM:")) - atol(of_files + strlen("RssFile:")));
+    }
+    close(file);
+    errno = error;
+}
+
 void free(void *block) {
+    if (malloc_usable_size(block) >= 256 << 10) note_resident_size();
     counted(NULL, malloc_usable_size(block));
     __libc_free(block);
 }

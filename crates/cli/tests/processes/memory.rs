@@ -160,7 +160,7 @@ fn many_traces_stay_within_the_memory_of_a_run_however_long_its_windows_are() {
 #[test]
 fn state_streams_to_the_store_and_back_where_there_is_no_room_for_a_copy() {
     let lab = Lab::with_model(&json!({"populations": [neurons("cells", 5_000_000)]}).to_string());
-    let built_mib = built_mib(&lab, "--threads 1 --dry-run 0");
+    let [built_mib, _] = built_mib(&lab, "--threads 1 --dry-run 0");
     let fits = |mib: &u32| plan(&lab, &format!("--threads 1 --memory {mib}MiB"))["lack"] == Value::Null;
     let least_mib = (built_mib as u32..).step_by(16).find(fits).unwrap();
     // The second launch loads what the first has saved.
@@ -187,7 +187,7 @@ fn await_standstill(rank: Pid) {
 #[test]
 fn a_rank_with_short_windows_piles_up_no_copies_of_its_state_while_the_store_takes_nothing() {
     let lab = Lab::with_model(&json!({"populations": [neurons("cells", 2_000_000)]}).to_string());
-    let built_mib = built_mib(&lab, "--threads 1 --dry-run 0");
+    let [built_mib, _] = built_mib(&lab, "--threads 1 --dry-run 0");
     let job = lab.start_run("store", "--window 0.1 --memory 4GiB --timeout 1000");
     lab.await_commit("store");
     let rank = job.workers()[0];
@@ -268,6 +268,14 @@ fn a_dry_run_leaves_out_the_reading_of_the_model() {
         number(&lab.json("plan model --threads 1 --dry-run 0"), "peak_rss_mib")
     });
     assert!(padded_mib < plain_mib + 4.0, "{padded_mib} MiB against {plain_mib}");
+}
+
+#[test]
+fn a_dry_run_reports_what_its_build_allocates() {
+    let lab = Lab::with_model(&json!({"populations": [neurons("cells", 5_000_000)]}).to_string());
+    let [built_mib, _] = built_mib(&lab, "--threads 1 --dry-run 0");
+    let reported_mib = number(&lab.json("plan model --threads 1 --dry-run 0"), "peak_rss_mib");
+    assert!((reported_mib - built_mib).abs() < 30.0, "{reported_mib} MiB were reported for {built_mib}");
 }
 
 #[test]
@@ -477,7 +485,7 @@ fn a_state_that_is_saved_bit_by_bit_has_the_traces_of_its_sources_only_once() {
 /// The same as [`assert_foretold`], for the build of one rank of a model that is too large to run.
 fn assert_build_is_foretold(lab: &Lab, options: &str) {
     let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");
-    let built_mib = built_mib(lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
+    let [_, built_mib] = built_mib(lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
     assert!(
         built_mib < 1.25 * planned_mib + 8.0,
         "{planned_mib:.0} MiB were planned and {built_mib:.0} taken"
@@ -593,7 +601,7 @@ fn a_dense_indegree_without_multapses_is_built_within_its_plan() {
     let lab = Lab::with_model(&json!({"populations": [population], "projections": [projection]}).to_string());
     let options = "--threads 1 --synapses drawn --memory 1GiB";
     let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
-    let built_mib = built_mib(&lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
+    let [_, built_mib] = built_mib(&lab, &format!("--duration {FOR_EVER_MS} {options} --dry-run 0"));
     assert!(built_mib < planned_mib, "{planned_mib:.0} MiB were planned and {built_mib:.0} taken");
 }
 

@@ -14,8 +14,8 @@ use crate::lab::{Job, Lab};
 pub const RANK_PROGRAM_MIB: f64 = 19.0;
 /// ...in that of a machine...
 pub const MACHINE_PROGRAM_MIB: f64 = 27.0;
-/// ...and in that of a dry run.
-const BUILDER_PROGRAM_MIB: f64 = 15.0;
+/// ...and at least and at most in that of a dry run.
+const BUILDER_PROGRAM_MIB: [f64; 2] = [15.0, 20.0];
 
 /// The same `lab`, whose runs count what they allocate. See `count_allocations.c`.
 pub fn counting(lab: &Lab) -> Lab {
@@ -25,11 +25,12 @@ pub fn counting(lab: &Lab) -> Lab {
 /// The most that a process of a [`counting`] lab has had allocated at once.
 pub fn allocated_mib(lab: &Lab, pid: Pid) -> f64 {
     let bytes = fs::read(lab.path(&format!("allocated-{pid}"))).unwrap();
-    i64::from_ne_bytes(bytes.try_into().unwrap()) as f64 / f64::from(1 << 20)
+    i64::from_ne_bytes(bytes[..8].try_into().unwrap()) as f64 / f64::from(1 << 20)
 }
 
-/// The most that `plan` with these options allocates to build a rank for `--dry-run`, and the room for the program.
-pub fn built_mib(lab: &Lab, options: &str) -> f64 {
+/// The most that `plan` with these options allocates to build a rank for `--dry-run`, with the least and with the most
+/// room for the program. A test takes whichever makes it stricter.
+pub fn built_mib(lab: &Lab, options: &str) -> [f64; 2] {
     let mut plan = lab.wrapped(counting(lab).launcher(), &format!("plan model {options}"));
     let mut plan = plan.stdout(std::process::Stdio::null()).spawn().unwrap();
     assert!(plan.wait().unwrap().success());
@@ -38,7 +39,7 @@ pub fn built_mib(lab: &Lab, options: &str) -> f64 {
     let [builder] = Vec::from_iter(pids.filter(|&pid| pid != plan.id().cast_signed()))[..] else {
         panic!("a dry run is one further process, and a lab has one dry run");
     };
-    allocated_mib(lab, Pid::from_raw(builder)) + BUILDER_PROGRAM_MIB
+    BUILDER_PROGRAM_MIB.map(|program_mib| allocated_mib(lab, Pid::from_raw(builder)) + program_mib)
 }
 
 /// The peak of its resident size. Unlike [`allocated_mib`] it has what the allocator keeps, and lacks what was never written.

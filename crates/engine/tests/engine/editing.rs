@@ -167,18 +167,24 @@ const PARTS: u32 = 8;
 
 /// Draws so many `cases` of [`edit_in_place`] from some `models`, and plays those of one `part`.
 fn edit_in_place_part(models: impl Strategy<Value = Model>, cases: u32, part: u32) {
+    let strategy = (models, any::<u64>(), [split(), split()]);
+    if part == 0 {
+        // A runner without cases of its own plays only those in `proptest-regressions`.
+        let config = ProptestConfig { cases: 0, source_file: Some(file!()), ..ProptestConfig::default() };
+        let play = |(model, seed, splits)| edit_in_place(&model, seed, &splits, || true);
+        TestRunner::new(config).run(&strategy, play).unwrap_or_else(|error| panic!("{error}"));
+    }
     let config = ProptestConfig { cases, failure_persistence: None, ..ProptestConfig::default() };
     // Once a case has failed, all are played, so that it can be shrunk.
     let (drawn, has_failed) = (Cell::new(0), Cell::new(false));
-    let outcome =
-        TestRunner::new(config).run(&(models, any::<u64>(), [split(), split()]), |(model, seed, splits)| {
-            let had_failed = has_failed.replace(true);
-            let outcome = edit_in_place(&model, seed, &splits, || {
-                had_failed || drawn.replace(drawn.get() + 1) % PARTS == part
-            });
-            has_failed.set(had_failed || matches!(outcome, Err(TestCaseError::Fail(_))));
-            outcome
+    let outcome = TestRunner::new(config).run(&strategy, |(model, seed, splits)| {
+        let had_failed = has_failed.replace(true);
+        let outcome = edit_in_place(&model, seed, &splits, || {
+            had_failed || drawn.replace(drawn.get() + 1) % PARTS == part
         });
+        has_failed.set(had_failed || matches!(outcome, Err(TestCaseError::Fail(_))));
+        outcome
+    });
     outcome.unwrap_or_else(|error| panic!("{error}"));
 }
 
