@@ -42,10 +42,10 @@ def main() -> None:
     texts += [str(writer(seed)) for seed in range(first, end) for writer in (Script, CoupledScript)]
     simulate = RanvierDevice.simulate
 
-    def show(device: RanvierDevice, translation: Any) -> Any:
+    def show(device: RanvierDevice, translation: Any, trial: int) -> Any:
         tree = json.dumps(translation.model._tree)
         print(nth, hashlib.sha256(tree.encode()).hexdigest())
-        return simulate(device, translation)
+        return simulate(device, translation, trial)
 
     RanvierDevice.simulate = show  # type: ignore[assignment]
     gc.disable()

@@ -35,7 +35,7 @@ pub use error::{DefinitionError, DefinitionPart, misspelt_name, pasted_character
 pub use formula::{Formula, Interval};
 pub use machine::{
     ColumnRoutine, ColumnScratch, Executable, LANES, Program, Register, Routine, SilentScratch, SilentStep,
-    Slot, Tuning,
+    Slot, Stream, Ticks, Tuning,
 };
 pub use step::refractory_step_of;
 /// `exp` and `log` with the same bits on every CPU, for kernels that are written by hand.

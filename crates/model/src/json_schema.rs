@@ -198,6 +198,9 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         ("population", "assignments") => "Values that variables, such as V_m, are given at later times.",
         ("projection", "stream") => "Keys its random numbers. The default is its place in the list, from 0.",
         ("streams", "pairs") => "Keys who connects to whom, and all values that have no stream here.",
+        ("streams", "ticks") => {
+            "For a bernoulli_synapse: the first step and the interval, in steps, of its draws."
+        }
         ("streams", _) => "Keys the draws of this value alone.",
         ("population", "record") => "What is kept. The default is all spikes and no variable.",
         ("projection", "source" | "target") => "A population's name, a part of one, or a list of those.",

@@ -143,8 +143,21 @@ pub(crate) const PROJECTION: Keys = &[
 /// What a run has done to a list.
 pub(crate) const LIST_HISTORY: Keys = &["step", "assignments"];
 /// What can have a random stream of its own in a projection.
-pub(crate) const STREAMS: Keys =
-    &["pairs", "seed", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
+pub(crate) const STREAMS: Keys = &[
+    "pairs",
+    "seed",
+    "weight",
+    "delay",
+    "U",
+    "tau_rec",
+    "tau_fac",
+    "tau_psc",
+    "x",
+    "y",
+    "u",
+    "p_transmit",
+    "ticks",
+];
 pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram", "at_spikes"];
 pub(crate) const AT_SPIKES: Keys = &["sources", "targets", "variable"];
 pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "variable", "interval"];

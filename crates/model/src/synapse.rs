@@ -22,6 +22,8 @@ pub enum SynapseModel {
     Bernoulli {
         /// The probability that it does pass it on.
         p_transmit: f64,
+        /// The draws for a spike follow the one of these at which it was fired.
+        ticks: ranvier_equations::Ticks,
     },
     /// There are no synapses. The spikes reach all plastic ones of the projections with the same number and the same target.
     Modulator {

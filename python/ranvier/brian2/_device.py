@@ -209,12 +209,15 @@ class RanvierDevice(RuntimeDevice):
         for pathway in (it for it in network.sorted_objects if isinstance(it, SynapticPathway)):
             fit_delays(pathway)
 
-    def simulate(self, translation: Translation) -> Simulation:
+    def new_trial(self) -> int:
+        """Draw the key for the noise of a run."""
+        return NUMBERS.trial(self._of_simulation(self.build_options).get("trial", 0))
+
+    def simulate(self, translation: Translation, trial: int) -> Simulation:
         """Begin the simulation of a model, on the processes of the last one if the options are the same."""
         options, model = self._of_simulation(self.build_options), translation.model
         if (key := (os.getpid(), options.copy())) != self._simulation_key:
             self._simulation, self._simulation_key = None, key
-        trial = NUMBERS.trial(options.get("trial", 0)) if translation.draws else 0
         options |= {"trial": trial, "progress": False}
         is_steered = bool(translation.timeline.schedule.scripted)
         store = self.stores.next(self.build_options.get("out"), model, options, is_steered=is_steered)

@@ -6,7 +6,7 @@ import ast
 import math
 from collections.abc import Callable, Iterator, Mapping
 from itertools import count
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from brian2 import BinomialFunction, Function, TimedArray
@@ -19,6 +19,9 @@ from ranvier.brian2._code import BUILT_IN, parse
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._integers import EXACT, as_type, checked, type_of
 from ranvier.brian2._terms import Program, Term, choice, form, number, unit_for
+
+if TYPE_CHECKING:
+    from ranvier.brian2._schedule import Timeline
 
 # The engine takes expressions of a limited length, so longer parts get names.
 _LONGEST_TERM = 40
@@ -41,6 +44,7 @@ class Translator:
 
     Args:
         runner: The object.
+        timeline: Tells at which steps it draws.
         program: Gets the names and the tables that the terms need.
         read: Gives the term for an array of the code.
         draws_by_spike: Whether each spike draws its own random numbers, as in a receptor. They then have to
@@ -48,19 +52,23 @@ class Translator:
 
     Attributes:
         temporaries: The terms for the code's temporary variables and subexpressions so far.
-        neurons: Those for which the code runs, if that is a subgroup.
         known: Gives the term for any part of an expression that need not be worked out in the run.
     """
 
     def __init__(
-        self, runner: Any, program: Program, read: Callable[[str], Term], *, draws_by_spike: bool = False
+        self,
+        runner: Any,
+        timeline: Timeline,
+        program: Program,
+        read: Callable[[str], Term],
+        *,
+        draws_by_spike: bool = False,
     ) -> None:
-        self._runner, self._program, self._read = runner, program, read
+        self._runner, self._timeline, self._program, self._read = runner, timeline, program, read
         self._variables, self._draws_by_spike = runner.codeobj.variables, draws_by_spike
         self._is_shared = False
         self.temporaries: dict[str, Term] = {}
         self._types = {it.var: np.dtype(it.dtype) for it in runner.codeobj.statements if it.op == ":="}
-        self.neurons: range | None = None
         self.known: Callable[[str], Term | None] | None = None
 
     def assigned_by(self, statement: Any) -> Term:
@@ -171,10 +179,9 @@ class Translator:
         return checked(term, np.int64, self._program) if is_checked else term
 
     def _draw(self, function: str) -> Term:
-        self._program.draws = True
-        if self.neurons and not self._is_shared:
-            return self._program.draw_for(self.neurons, function)
-        return Term(f"{function}()", draws=True)
+        task, is_shared = self._runner, self._is_shared
+        ticks = self._timeline.ticks(task.phase, task.clock)
+        return self._program.draw(function, (task, is_shared), task.streams[is_shared], ticks)
 
     def _look_up(self, array: Any, time: Term, *column: Term) -> Term:
         # Brian rounds the time to a fraction of the samples' interval that is finer than a step.

@@ -219,7 +219,7 @@ class LearningRule:
             seen = first if task.runner.codeobj.is_loaded_once(name) else values
             return seen.get((before := present(name)).text, before)
 
-        translator = Translator(task, self.program, read)
+        translator = Translator(task, self._timeline, self.program, read)
         for statement in code.statements:
             name = statement.var
             if not code.is_array(name):

@@ -140,7 +140,7 @@ class Population:
     def add_receptor(self, statements: str, *, is_ordered: bool = False) -> str:
         """Add one that acts after those so far, and return its name."""
         name = f"input{len(self._receptors) + 1:04}"
-        self._receptors[name] = statements
+        self._receptors[name] = self.program.with_streams(statements)
         self._ordered_receptors += [name] * is_ordered
         return name
 
@@ -364,9 +364,7 @@ class Population:
                 )
             return self._value(code.variables[name], runner)
 
-        translator = Translator(runner, self.program, read)
-        if isinstance(part := runner.group, Subgroup):
-            translator.neurons = range(part.start, part.stop)
+        translator = Translator(runner, self._timeline, self.program, read)
         for statement in code.statements:
             if code.is_array(name := statement.var) and code.is_linked(name, self.group):
                 term = translator.right_side(statement)

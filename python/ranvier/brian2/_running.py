@@ -52,7 +52,10 @@ class Host(Protocol):
     def rule_of(self, synapses: Any) -> Rule | None:
         """Return the rule of a `Synapses` object, if it has one."""
 
-    def simulate(self, translation: Translation) -> Simulation:
+    def new_trial(self) -> int:
+        """Draw the key for the noise of a run."""
+
+    def simulate(self, translation: Translation, trial: int) -> Simulation:
         """Begin the simulation of a model."""
 
     def get_random_state(self) -> Any:
@@ -80,7 +83,9 @@ class NetworkRun:
         self._start = network.t
         self._segment: Segment | None = None
         self._state: State | None = None
-        self._is_interrupted = self._draws = False
+        self._is_interrupted = False
+        # The key for the noise of all segments since the last `seed`, once one of them draws.
+        self._trial: int | None = None
         self._set_by_script: set[Any] = set()
         self._viewed: set[Any] = set()
         self.wall_s = 0.0
@@ -186,18 +191,27 @@ class NetworkRun:
             self._undo_segment()
             raise refusal(array.owner, problem, "change them between two runs")
         self._set_by_script |= built_in
-        if built_in or (self._schedule.scripted and self._draws and self._seedings != NUMBERS.seedings):
+        if built_in or (self._trial is not None and self._is_seeded_anew()):
             self._finish_segment()
+
+    def _is_seeded_anew(self) -> bool:
+        return bool(self._schedule.scripted) and self._seedings != NUMBERS.seedings
 
     def _begin_segment(self) -> None:
         host, schedule = self._host, self._schedule
+        if self._trial is None or self._is_seeded_anew():
+            self._trial, self._noise_begin = None, self._position
         self._first_random_state, self._seedings = host.get_random_state(), NUMBERS.seedings
-        translation = Translation(schedule, self._position, self._end, self._wiring_of, self._set_by_script)
+        translation = Translation(
+            schedule, self._position, self._end, self._noise_begin, self._wiring_of, self._set_by_script
+        )
         if not translation.populations:
             return
-        segment = Segment(translation, host.simulate(translation), is_spread=host.is_spread)
+        if translation.draws and self._trial is None:
+            self._trial = host.new_trial()
+        segment = Segment(translation, host.simulate(translation, self._trial or 0), is_spread=host.is_spread)
         self._state = state = State(translation, segment)
-        self._segment, self._draws = segment, translation.draws
+        self._segment = segment
         if schedule.scripted:
             # Brian's code objects for setting values hold arrays until they are collected.
             gc.collect()

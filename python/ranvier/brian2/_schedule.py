@@ -31,6 +31,7 @@ from brian2.synapses.synapses import SynapticPathway
 from ranvier.brian2._code import SOURCE, clock_of, whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._phases import OrderError, assign_phases, changed_by_threshold, is_periodic
+from ranvier.brian2._streams import assign_streams
 from ranvier.brian2._tasks import (
     DELIVERIES,
     Kind,
@@ -131,6 +132,7 @@ class Schedule:
                     raise _out_of_order(error) from None
                 reason = f"{error.later.name} has to come after {error.earlier.name}"
                 self._unfold(learning[0].host, reason)
+        assign_streams(self.tasks)
         for task in (it for it in self.scripted if it.codeobj and it.codeobj.needs_numpy):
             _note(task, "it needs NumPy for a function, so the run pauses at each of its ticks")
 
@@ -211,12 +213,14 @@ class Timeline:
         end: The first of Brian's steps that is not taken.
         lead: The steps of the engine before `begin`. In them the neurons only fire again the spikes that an
             earlier run has left on their way.
+        noise_begin: From where the random numbers are counted: the run's beginning, or a later `seed`.
     """
 
     schedule: Schedule
     begin: Position
     end: int
     lead: int
+    noise_begin: Position
 
     @property
     def dt_ms(self) -> float:
@@ -262,6 +266,11 @@ class Timeline:
         )
         assert condition
         return condition
+
+    def ticks(self, phase: int, clock: Any) -> tuple[int, int]:
+        """Return the index of a phase at a clock's first tick since `noise_begin`, and that tick's length."""
+        period, first = self.schedule.period(clock), self.noise_begin.step + (phase < self.noise_begin.phase)
+        return int(self.index(-(-first // period) * period, phase)), self.schedule.stride * period
 
     def time(self, variable: Any, index: Term, phase: int) -> Term:
         """Return a clock's `t`, `dt` or `timestep` in such a step. It has the bits that it has in Brian."""

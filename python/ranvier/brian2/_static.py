@@ -12,6 +12,7 @@ import numpy as np
 from brian2.utils.stringtools import get_identifiers
 from numpy.typing import NDArray
 
+from ranvier import _connecting
 from ranvier.brian2._code import SOURCE, TARGET, clock_of, parse
 from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
@@ -20,7 +21,7 @@ from ranvier.brian2._integers import lose_bits
 from ranvier.brian2._names import name_in_model
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import WEIGHT, Receptors
-from ranvier.brian2._rules import new_stream, order_by, ranks_among_equals
+from ranvier.brian2._rules import order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
 from ranvier.brian2._tasks import Task, firing_group
 from ranvier.brian2._terms import Term, both, choice, form, number, unit_for
@@ -93,12 +94,18 @@ class StaticPathway:
         self._drawn = self._drawn_weights()
         self._projections = self._translated()
 
+    @property
+    def draws(self) -> bool:
+        """Whether its projections draw random numbers, which a receptor's statements may do besides."""
+        return any(np.any(it.chance < 1) for it in self._projections)
+
     def add_to(self, model: Model) -> None:
         """Add its projections."""
         wiring, generator = self._wiring, self._senders.generator
         if generator and self._layer is not None and generator.mixes_up(*self._ends()):
             problem = "Brian takes a generator's spikes of one step by their times, and two values differ"
             raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
+        ticks = self._timeline.ticks(self._timeline.schedule.fire_phase, self._pathway.clock)
         for receptor, weights, chance, rows in self._projections:
             is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
             source, senders = self._senders.name, None
@@ -111,18 +118,21 @@ class StaticPathway:
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
             )
             keys = {"weight": weights, "delay": delays[rows] if _is_list(delays) else delays}
-            keys["receptor"] = receptor
+            keys["receptor"], place = receptor, len(model._tree["projections"])
             if _is_list(weights):
-                keys |= _carrying(weights, chance, f"static{len(model._tree['projections'])}")
+                keys |= _carrying(weights, chance, f"static{place}", ticks)
             elif chance < 1:
                 keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": float(chance)}}
+                keys["stream"] = {"p_transmit": place, "ticks": list(ticks)}
             if wiring.rule and is_rule:
-                failures = {"stream": {"p_transmit": new_stream()}} if chance < 1 else {}
-                wiring.rule.connect(model, keys | failures)
+                wiring.rule.connect(model, keys)
             else:
                 own, receivers = (it[rows] for it in self._ends())
                 pairs = FromArrays(own if senders is None else senders, receivers)
-                model.connect(source, self._population.name, pairs, **keys)
+                if "stream" in keys:
+                    _connecting.connect(model, source, self._population.name, pairs, keys)
+                else:
+                    model.connect(source, self._population.name, pairs, **keys)
 
     def _ends(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
         """Return each synapse's sender and receiver."""
@@ -259,7 +269,7 @@ class StaticPathway:
     def _begin(self, *, knows_parts: bool, by_name: bool = False) -> None:
         """Start a pass over the statements. If it `knows_parts` of expressions, one of those may differ."""
         self._translator = Translator(
-            self._pathway, self._population.program, self._read, draws_by_spike=True
+            self._pathway, self._timeline, self._population.program, self._read, draws_by_spike=True
         )
         self._translator.known = self._known_part if knows_parts else None
         self._by_name = by_name
@@ -419,7 +429,7 @@ def _rows_of_each(neurons: NDArray[np.int64], senders: NDArray[np.int32]) -> tup
     return places, order[np.arange(len(places)) + (ends - np.cumsum(ends - starts))[places]]
 
 
-def _carrying(weights: NDArray[np.float64], chance: Any, name: str) -> dict[str, Any]:
+def _carrying(weights: NDArray[np.float64], chance: Any, name: str, ticks: tuple[int, int]) -> dict[str, Any]:
     """Return the keys of a projection whose synapses pass on these weights, each with some `chance`.
 
     The weights are a parameter, since the engine would order the synapses of two neurons by their `w`.
@@ -427,7 +437,10 @@ def _carrying(weights: NDArray[np.float64], chance: Any, name: str) -> dict[str,
     unit = unit_for(weights)
     params, passed = {"amount": weights / unit}, f"weight = amount * {unit!r}"
     if np.any(chance < 1):
-        params, passed = params | {"chance": chance}, f"{passed} * int(rand() < chance)"
+        params, passed = (
+            params | {"chance": chance},
+            f"{passed} * int(rand(0, {ticks[0]}, {ticks[1]}) < chance)",
+        )
     definition = SynapseModel(name, "w : 1", params=dict.fromkeys(params, 0), on_pre=passed, has_weight=False)
     return {"weight": 1, "synapse_model": definition, "params": params}
 

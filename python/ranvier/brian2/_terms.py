@@ -7,7 +7,8 @@ same operations on the same numbers as Brian.
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping
+import re
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,7 +26,7 @@ class Term(NamedTuple):
         reads: The engine's variables whose present values it depends on.
         size: About how many operators its text has.
         is_whole: Whether it is known to be an integer or a boolean.
-        draws: Whether its text has `rand()` or `randn()`, so that each copy would draw another number.
+        draws: Whether its text has `rand` or `randn`, so that each copy would draw another number.
     """
 
     text: str
@@ -98,7 +99,9 @@ class Program:
         self.draws = False
         self._named: dict[str, Term] = {}
         self.tables: dict[Any, str] = {}
-        self._shared_draws: list[tuple[str, Term, list[range]]] = []
+        # For each drawer, its mark in a text and the streams that it has left.
+        self._marks: dict[object, str] = {}
+        self._streams: dict[str, Iterator[int]] = {}
 
     def declare(self, name: str, *, is_shared: bool = False) -> Term:
         """Add a variable."""
@@ -115,23 +118,21 @@ class Program:
             return term
         if term.draws or term.text not in self._named:
             name = f"x{len(self.equations)}"
-            self.equations.append(f"{name} = {term.text} : 1" + " (shared)" * (is_shared and term.draws))
+            self.equations.append(
+                f"{name} = {self.with_streams(term.text)} : 1" + " (shared)" * (is_shared and term.draws)
+            )
             self._named[term.text] = Term(name, term.reads, is_whole=term.is_whole)
         return self._named[term.text]
 
-    def draw_for(self, neurons: range, function: str) -> Term:
-        """Return `rand()` or `randn()` for some neurons.
+    def draw(self, function: str, drawer: object, streams: range, ticks: tuple[int, int]) -> Term:
+        """Return `rand` or `randn`, with a mark where `with_streams` puts the next of a drawer's streams."""
+        self.draws, mark = True, self._marks.setdefault(drawer, f"@{len(self._marks)}")
+        self._streams.setdefault(mark, iter(streams))
+        return Term(f"{function}({mark}, {ticks[0]}, {ticks[1]})", draws=True)
 
-        The engine draws each for all neurons, so subgroups that do not overlap use the same.
-        """
-        for drawn, term, users in self._shared_draws:
-            if drawn == function and all(
-                it.stop <= neurons.start or neurons.stop <= it.start for it in users
-            ):
-                users.append(neurons)
-                return term
-        self._shared_draws.append((function, self.named(Term(f"{function}()", draws=True)), [neurons]))
-        return self._shared_draws[-1][1]
+    def with_streams(self, text: str) -> str:
+        """Give each draw in a text a stream of its own."""
+        return re.sub(r"@\d+", lambda it: str(next(self._streams[it[0]])), text)
 
     def table(self, timed_array: Any) -> str:
         """Return the name of a function that gives a `TimedArray`'s row number n for the argument n.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -37,9 +38,6 @@ from ranvier.brian2._terms import Program
 from ranvier.brian2._wiring import Wiring
 from ranvier.errors import ModelError
 from ranvier.model import Model
-
-# With noise, the room for spikes on their way is a multiple of so many steps, which is more than most delays.
-_ROOM_WITH_NOISE = 256
 
 
 def check_objects(objects: list[Any]) -> None:
@@ -81,6 +79,7 @@ class Translation:
         schedule: That of the network.
         begin: Where the stretch begins.
         end: The first step that is not a part of it.
+        noise_begin: From where the random numbers are counted.
         wiring_of: Gives the wiring of a `Synapses` object.
         set_by_script: The arrays that the script is known to change during the run.
 
@@ -94,6 +93,7 @@ class Translation:
         schedule: Schedule,
         begin: Position,
         end: int,
+        noise_begin: Position,
         wiring_of: Callable[[Any, Schedule], Wiring],
         set_by_script: set[Any],
     ) -> None:
@@ -107,7 +107,7 @@ class Translation:
         repeated, self._deaf = spikes_to_repeat(self.pathways, schedule.dt)
         if begin.phase > schedule.fire_phase or schedule.fire_phase >= schedule.delivery_phase:
             self._repeat_present_spikes(repeated, begin)
-        self.timeline = self._timeline(begin, end, self._oldest_age(repeated, begin, wiring_of))
+        self.timeline = self._timeline(begin, end, noise_begin, self._oldest_age(repeated, wiring_of))
 
         self.populations: dict[str, Population] = {}
         self.plastic: list[PlasticSynapses] = []
@@ -168,9 +168,8 @@ class Translation:
         for population in populations:
             with _blaming(population.group):
                 population.add_to(self.model)
-        drawing = (synapses_of(it.runner) for it in self._schedule.tasks if it.codeobj and it.codeobj.draws)
-        names = {it.name for it in drawing if it is not None}
-        for culprit, projections in sorted(self._projections, key=lambda it: it[0].name not in names):
+        drawing = sorted((it for it in self._projections if _draws(it[1])), key=lambda it: age_of(it[0]))
+        for culprit, projections in drawing + [it for it in self._projections if not _draws(it[1])]:
             with _blaming(culprit):
                 projections.add_to(self.model)
         for population in populations:
@@ -181,20 +180,13 @@ class Translation:
                 self.model.set(population.whole_tables())
 
     def _oldest_age(
-        self, repeated: dict[str, Any], begin: Position, wiring_of: Callable[[Any, Schedule], Wiring]
+        self, repeated: dict[str, Any], wiring_of: Callable[[Any, Schedule], Wiring]
     ) -> int | None:
-        """Return that of the oldest spike for which there has to be room before the stretch, if any.
-
-        Noise follows the engine's step. So with noise the room is the same whichever spikes are on their way.
-        """
-        schedule, ages = self._schedule, [int(it[:, 0].max()) for it in repeated.values()]
-        tasks = (it for it in schedule.tasks if it.kind is not Kind.SCRIPTED)
-        draws = any(it.codeobj.draws for it in tasks)
-        if not (ages or (draws and begin > (0, 0))):
+        """Return that of the oldest spike for which there has to be room before the stretch, if any."""
+        if not (ages := [int(it[:, 0].max()) for it in repeated.values()]):
             return None
-        wirings = ((it, wiring_of(it.synapses, schedule)) for it in schedule.pathways)
-        oldest = max([1, *ages, *(own.longest_delay(it) for it, own in wirings if not own.is_empty)])
-        return -(-oldest // _ROOM_WITH_NOISE) * _ROOM_WITH_NOISE if draws else oldest
+        wirings = ((it, wiring_of(it.synapses, self._schedule)) for it in self._schedule.pathways)
+        return max([1, *ages, *(own.longest_delay(it) for it, own in wirings if not own.is_empty)])
 
     def _repeat_present_spikes(self, repeated: dict[str, Any], begin: Position) -> None:
         """Add the spikes that were fired last before the stretch, for a delivery or a monitor to come."""
@@ -206,9 +198,9 @@ class Translation:
                 earlier = repeated.get(runner.host.name, spikes)
                 repeated[runner.host.name] = np.unique(np.concatenate([earlier, spikes]), axis=0)
 
-    def _timeline(self, begin: Position, end: int, oldest_age: int | None) -> Timeline:
+    def _timeline(self, begin: Position, end: int, noise_begin: Position, oldest_age: int | None) -> Timeline:
         """Begin so early that a source can prompt each neuron a step before it has to fire."""
-        plain, delivery = Timeline(self._schedule, begin, end, lead=0), self._schedule.delivery_phase
+        plain, delivery = Timeline(self._schedule, begin, end, 0, noise_begin), self._schedule.delivery_phase
         earliest = (
             [] if oldest_age is None else [plain.index(plain.first(delivery) - oldest_age, delivery) - 1]
         )
@@ -220,8 +212,8 @@ class Translation:
             earliest.append(plain.index(plain.first(self._schedule.fire_phase), self._schedule.fire_phase))
         # A synapse's own time lags by a step, so it misses a pass before the very first.
         lead = max([int(bool(passes)), *(1 - int(it) for it in earliest)])
-        lead += aligning_lead(self._synapse_monitors, Timeline(self._schedule, begin, end, lead))
-        return Timeline(self._schedule, begin, end, lead)
+        lead += aligning_lead(self._synapse_monitors, replace(plain, lead=lead))
+        return replace(plain, lead=lead)
 
     def _population(self, group: Any) -> Population:
         group = whole_group(group)
@@ -293,6 +285,13 @@ class Translation:
             case Kind.MONITOR:
                 recorder = RECORDERS[task.codeobj.template]
                 self.recorders.append(recorder(task, self._population(task.host), self.timeline))
+
+
+def _draws(projections: object) -> bool:
+    """Tell whether the synapses of some projections draw random numbers as time passes."""
+    if isinstance(projections, PlasticSynapses):
+        return projections.program.draws
+    return isinstance(projections, StaticPathway) and projections.draws
 
 
 @contextlib.contextmanager

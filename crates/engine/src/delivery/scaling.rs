@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
+use ranvier_equations::Ticks;
 use ranvier_model::{Degree, Network, NeuronId, Projection, Rule, Seeds, Spike, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{self as simd, LANES, dispatch};
@@ -38,6 +39,7 @@ pub struct Scaling {
 /// Whether an event gets through is keyed by its spike and its synapse, never by the order of the work.
 struct Failures {
     key: Key,
+    ticks: Ticks,
     /// It does if its random word is below this.
     threshold: u64,
     first_target: NeuronId,
@@ -118,6 +120,7 @@ impl Scaling {
                 .value_key(seed, "p_transmit")
                 .unwrap_or(projection.key(seed))
                 .child(Purpose::Transmission, trial),
+            ticks: projection.ticks_of_failures(),
             threshold: (p * 2f64.powi(32)).round() as u64,
             first_target,
             repeats,
@@ -281,7 +284,7 @@ impl Failures {
             true => *seen.entry(spike).and_modify(|count| *count += 1).or_default(),
             false => 0,
         };
-        self.key.child(Purpose::Attempt, repeat).words([spike.neuron, spike.step])
+        self.key.child(Purpose::Attempt, repeat).words([spike.neuron, self.ticks.count(spike.step)])
     }
 
     /// A random word for each synapse of a `batch`, whose `lines` have their targets. The words of its spike are mixed

@@ -5,7 +5,7 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8};
-use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine};
+use ranvier_equations::{Executable, LANES, Register, Routine, Slot, StepRoutine, Stream};
 use ranvier_model::Step;
 use ranvier_simd::{dispatch, set_bits, unrolled};
 
@@ -24,8 +24,8 @@ pub struct StepPrograms {
     end: Executable,
     /// For each receptor that reads the weight of a single spike.
     of_receptors: Vec<Option<ReceptorRegisters>>,
-    /// Each stream of [`Slot::SpikeUniform`], with its register.
-    spike_uniforms: Vec<(usize, usize)>,
+    /// Each stream of [`Slot::SpikeUniform`], with its register, and that of the spikes left at its [`Stream::receptor`].
+    spike_uniforms: Vec<(Stream, usize, Option<usize>)>,
 }
 
 impl StepPrograms {
@@ -38,7 +38,10 @@ impl StepPrograms {
             Some(ReceptorRegisters { left: left?, weight: weight? })
         };
         let uniform = |(register, slot): (usize, &Slot)| match *slot {
-            Slot::SpikeUniform(stream) => Some((stream, register)),
+            Slot::SpikeUniform(stream) => {
+                let left = stream.receptor.and_then(|nth| step.0.register_of(Slot::Weight(nth as usize)));
+                Some((stream, register, left))
+            }
             _ => None,
         };
         Self {
@@ -91,14 +94,14 @@ impl Workspace {
     /// Takes substeps in so many `lanes` while most of them need more, and ends the step of those that do not.
     /// The others are set aside, as the neuron that `neuron_in` each lane. Gives a bit for each of those lanes.
     ///
-    /// `draw` gives a [`Slot::SpikeUniform`] from its stream, the neuron, and the number of arrivals before this one.
+    /// `draw` gives a [`Slot::SpikeUniform`] from its stream, the neuron, and a number that tells the arrivals of a step apart.
     pub fn advance(
         &mut self,
         level: Level,
         step: &StepPrograms,
         lanes: usize,
         neuron_in: impl Fn(usize) -> u32,
-        draw: impl Fn(usize, u32, u32) -> f64,
+        draw: impl Fn(Stream, u32, u32) -> f64,
     ) -> u64 {
         let mut unfinished = 0;
         if let Some((ref substep, register)) = step.substep {
@@ -125,9 +128,11 @@ impl Workspace {
                         .line_up(set_bits(waiting).map(|lane| (lane, neuron_in(lane))), &step.of_receptors);
                 }
                 self.ordered.show_next(&mut self.registers);
-                for &(stream, register) in &step.spike_uniforms {
-                    let lanes = &mut self.registers[register].0;
-                    set_bits(waiting).for_each(|lane| lanes[lane] = draw(stream, neuron_in(lane), round));
+                for &(stream, register, left) in &step.spike_uniforms {
+                    for lane in set_bits(waiting) {
+                        let arrival = left.map_or(round, |left| self.registers[left].0[lane] as u32);
+                        self.registers[register].0[lane] = draw(stream, neuron_in(lane), arrival);
+                    }
                 }
                 arrival.run(&mut self.registers, lanes);
             }

@@ -11,6 +11,7 @@ mod interpreter;
 pub mod math;
 mod meaning;
 mod silent;
+mod stream;
 mod tuning;
 
 pub use ranvier_jit::{LANES, Register};
@@ -21,6 +22,7 @@ pub use self::executable::Executable;
 pub use self::integral::{Arithmetic, LaneArithmetic};
 pub use self::math::HIGHEST_WHOLE_POWER;
 pub use self::silent::{SilentScratch, SilentStep};
+pub use self::stream::{Stream, Ticks};
 pub use self::tuning::Tuning;
 
 /// A number with a meaning outside a program, which the caller puts into its register or takes from it.
@@ -49,12 +51,12 @@ pub enum Slot {
     Time,
     /// The time at which the step begins, too. Solvers advance [`Slot::Time`] through the step, and leave this one alone.
     StepStart,
-    /// A random number strictly between 0 and 1, from the stream with this number.
-    Uniform(usize),
+    /// A random number strictly between 0 and 1, from this stream.
+    Uniform(Stream),
     /// The same, but drawn afresh for each run of [`StepRoutine::arrival`](crate::StepRoutine::arrival).
-    SpikeUniform(usize),
+    SpikeUniform(Stream),
     /// The same, but one number for all neurons of the population.
-    SharedUniform(usize),
+    SharedUniform(Stream),
     /// The step in which an event reaches a synapse.
     EventStep,
     /// A variable of a synapse's target, as the synapse sees it then.

@@ -143,7 +143,7 @@ impl<'a> System<'a> {
             let nth = self.variables.len();
             let [value, previous] = [Slot::State(nth), Slot::Local(1 + nth)].map(|slot| graph.slot(slot));
             self.variables.push(StateVariable {
-                name: format!("refractory.draw_{stream}"),
+                name: format!("refractory.draw_{}", stream.number),
                 origin,
                 value,
                 previous,

@@ -43,6 +43,7 @@ pub fn lower<'a>(scope: &mut Scope<'a, '_>, definition: &'a Definition) -> Resul
             }
             let weight = scope.graph.slot(Slot::Weight(receptors.len()));
             scope.weight = Some(weight);
+            scope.ordered_receptor = is_ordered.then_some(receptors.len() as u32);
             let mut statements = scope.statements(origin, &parsed, binding)?;
             let mut early_statements = statements.clone();
             if parsed.iter().flat_map(|it| it.value.names()).any(|it| it.name == UNDELAYED)
@@ -53,7 +54,7 @@ pub fn lower<'a>(scope: &mut Scope<'a, '_>, definition: &'a Definition) -> Resul
                 // The solvers treat a variable otherwise if input reaches it, and only early input reaches these.
                 statements.retain(|&(variable, value)| value != scope.graph.slot(Slot::State(variable)));
             }
-            (scope.weight, scope.is_undelayed) = (None, false);
+            (scope.weight, scope.ordered_receptor, scope.is_undelayed) = (None, None, false);
             let is_per_spike = is_ordered
                 || [&statements, &early_statements].iter().any(|it| !can_take_a_sum(scope.graph, it, weight));
             receptors.push(ReceptorCode {

@@ -60,6 +60,8 @@ pub struct Scope<'a, 'b> {
     pub not_refractory: Id,
     /// What `weight` stands for, while a receptor is lowered.
     pub weight: Option<Id>,
+    /// The place of that receptor, if it is an ordered one.
+    pub ordered_receptor: Option<u32>,
     /// What `undelayed` stands for meanwhile.
     pub is_undelayed: bool,
     /// What each [`Slot::Sum`] stands for. It is `None` in a neuron, which has no such sums.
@@ -94,6 +96,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             not_refractory: graph.slot(Slot::Local(0)),
             graph,
             weight: None,
+            ordered_receptor: None,
             is_undelayed: false,
             target_sums: None,
             usage,
@@ -304,6 +307,14 @@ impl<'a, 'b> Scope<'a, 'b> {
         let id = match (function, arguments) {
             ("rand", []) => self.uniform(self.draws()),
             ("randn", []) => self.normal(self.draws()),
+            ("rand" | "randn", [name, first, every]) => {
+                let mut values = [None; 3];
+                for (value, argument) in values.iter_mut().zip([name, first, every]) {
+                    let id = self.lower(origin, argument, binding)?.id;
+                    *value = self.graph.value(id);
+                }
+                self.draw_from_named(origin, function, values)?
+            }
             ("previous", [Expression { form: ExpressionKind::Name(name), .. }]) => {
                 let variable = self.variable(origin, *name, binding)?;
                 self.previous(variable)

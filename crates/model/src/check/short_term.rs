@@ -28,7 +28,7 @@ pub(super) fn synapse_model(projection: Node, name: &str) -> Result<Option<Synap
                 |p: Node| p.number_that(|p| (0.0..=1.0).contains(&p), "one probability from 0 to 1");
             let p_transmit =
                 parameter(projection, "p_transmit").map_or(Ok(default(name, "p_transmit")), probability)?;
-            SynapseModel::Bernoulli { p_transmit }
+            SynapseModel::Bernoulli { p_transmit, ticks: super::stream::ticks(projection)? }
         }
         _ => return Ok(None),
     }))

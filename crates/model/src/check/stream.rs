@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use ranvier_equations::Ticks;
+
 use crate::error::Result;
 use crate::node::Node;
 use crate::{ByDistance, Network, Projection, Rule, SynapseModel, Value, schema};
@@ -14,6 +16,18 @@ pub(super) fn of_pairs(projection: Node) -> Option<Node> {
 
 pub(super) fn number(stream: Node) -> Result<u32> {
     Ok(stream.whole(0..=u32::MAX.into())? as u32)
+}
+
+/// Those at which the synapses of a `projection` draw whether they fail.
+pub(super) fn ticks(projection: Node) -> Result<Ticks> {
+    let Some(given) = projection.get("stream").and_then(|it| it.get("ticks")) else {
+        return Ok(Ticks::default());
+    };
+    match serde_json::from_value(given.json.clone()) {
+        Ok((first, every @ 1..)) => Ok(Ticks { first, every }),
+        _ => given
+            .refuse("these are not two whole numbers of steps", "write [first, every], with every from 1"),
+    }
 }
 
 /// The streams that a `projection` gives to its values. That of a constant has no effect, and is left out.
@@ -30,7 +44,7 @@ pub(super) fn of_values(
     let mut are_drawn = BTreeMap::from([("weight", is_drawn(weight)), ("delay", is_drawn(delay_ms))]);
     match synapse {
         SynapseModel::Tsodyks(tsodyks) => _ = tsodyks.map(|name, it| are_drawn.insert(name, is_drawn(it))),
-        SynapseModel::Bernoulli { .. } => _ = are_drawn.insert("p_transmit", true),
+        SynapseModel::Bernoulli { .. } => are_drawn.extend([("p_transmit", true), ("ticks", false)]),
         SynapseModel::Static | SynapseModel::Stdp(_) | SynapseModel::Modulator { .. } => {}
     }
     let mut streams = BTreeMap::new();
@@ -40,8 +54,10 @@ pub(super) fn of_values(
         let Some(&is_drawn) = are_drawn.get(name) else {
             return stream.refuse(format!("these synapses have no {name:?} to draw"), "remove its stream");
         };
-        let stream = number(stream)?;
-        streams.extend(is_drawn.then(|| (name.to_owned(), stream)));
+        if name != "ticks" {
+            let stream = number(stream)?;
+            streams.extend(is_drawn.then(|| (name.to_owned(), stream)));
+        }
     }
     Ok(streams)
 }

@@ -1,6 +1,6 @@
 //! What a projection's synapse model says.
 
-use ranvier_equations::SynapseDefinition;
+use ranvier_equations::{SynapseDefinition, Ticks};
 
 use super::{Aspect, FactList, end_text, joined, with_stream};
 use crate::{
@@ -12,7 +12,10 @@ impl FactList {
     pub(super) fn synapses(&mut self, pairs: &[Projection], modulators: &[Projection], network: &Network) {
         let stdp = match &pairs[0].synapse {
             SynapseModel::Static => return self.circuit("synapse_model", "static_synapse"),
-            SynapseModel::Bernoulli { p_transmit } => {
+            SynapseModel::Bernoulli { p_transmit, ticks } => {
+                if *ticks != Ticks::default() {
+                    self.experiment("stream.ticks", format_args!("[{}, {}]", ticks.first, ticks.every));
+                }
                 self.circuit("synapse_model", "bernoulli_synapse");
                 return self
                     .experiment("params.p_transmit", with_stream(&pairs[0], "p_transmit", p_transmit));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ranvier_equations::Ticks;
 use ranvier_random::{Key, Purpose};
 
 use super::{Network, Projection};
@@ -97,7 +98,12 @@ impl Projection {
 
     /// The probability with which a synapse passes a spike on, if it can fail.
     pub fn p_transmit(&self) -> Option<f64> {
-        if let SynapseModel::Bernoulli { p_transmit } = self.synapse { Some(p_transmit) } else { None }
+        if let SynapseModel::Bernoulli { p_transmit, .. } = self.synapse { Some(p_transmit) } else { None }
+    }
+
+    /// The moments at which its synapses draw anew whether they fail.
+    pub fn ticks_of_failures(&self) -> Ticks {
+        if let SynapseModel::Bernoulli { ticks, .. } = self.synapse { ticks } else { Ticks::default() }
     }
 
     /// Whether each of its synapses has a state of its own, or it modulates such synapses.

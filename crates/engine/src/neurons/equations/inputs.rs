@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f64x8, u8x64};
-use ranvier_equations::{LANES, Routine, Slot};
+use ranvier_equations::{LANES, Routine, Slot, Stream, Ticks};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{Aligned, dispatch, set_bits};
 
@@ -28,22 +28,22 @@ pub enum Input {
     Constant(f64),
     Current,
     Time,
-    Uniform(Key),
-    SharedUniform(Key),
+    Uniform(Key, Ticks),
+    SharedUniform(Key, Ticks),
 }
 
 impl Input {
     /// One for each slot of a `routine`. A receptor that takes its spikes one by one has one of the `spike_weights`.
     pub fn all_of(routine: &Routine, spike_weights: &[Option<f64>], keys: PopulationKeys) -> Vec<Self> {
-        let key = |stream: usize| keys.noise.child(Purpose::EquationNoise, stream as u32);
+        let key = |stream: Stream| keys.noise.child(Purpose::EquationNoise, stream.number);
         let input = |&slot: &Slot| match slot {
             Slot::Derived(nth) => Self::Derived(nth),
             Slot::Weight(receptor) => Self::Weight(receptor),
             Slot::SpikeWeight(receptor) => Self::Constant(spike_weights[receptor].unwrap_or(1.0)),
             Slot::Current => Self::Current,
             Slot::Time | Slot::StepStart => Self::Time,
-            Slot::Uniform(stream) => Self::Uniform(key(stream)),
-            Slot::SharedUniform(stream) => Self::SharedUniform(key(stream)),
+            Slot::Uniform(stream) => Self::Uniform(key(stream), stream.ticks),
+            Slot::SharedUniform(stream) => Self::SharedUniform(key(stream), stream.ticks),
             _ => Self::None,
         };
         routine.slots.iter().map(input).collect()
@@ -56,7 +56,7 @@ impl Input {
             Self::Constant(value) => Some(value),
             Self::Current if input.own_currents_pa.is_none() => Some(input.current_pa),
             Self::Time => Some(f64::from(input.step - 1) * neurons.dt_ms),
-            Self::SharedUniform(key) => Some(uniform(key.words([0, input.step])[0])),
+            Self::SharedUniform(key, ticks) => Some(uniform(key.words([0, ticks.count(input.step)])[0])),
             _ => None,
         }
     }
@@ -131,10 +131,11 @@ impl InputColumns {
                         *value = common_pa + own_pa;
                     });
                 }
-                (Input::Uniform(key), _) if is_needed(register) => {
+                (Input::Uniform(key, ticks), _) if is_needed(register) => {
                     let (values, first) = (column_mut(columns, register), neurons.first + strip.start as u32);
+                    let tick = ticks.count(input.step);
                     dispatch!(neurons.level, simd => {
-                        for (value, &word) in values.iter_mut().zip(words.draw(simd, key, first, len, input.step)) {
+                        for (value, &word) in values.iter_mut().zip(words.draw(simd, key, first, len, tick)) {
                             *value = uniform(word);
                         }
                     });
@@ -176,9 +177,9 @@ impl InputColumns {
             source if let Some(value) = source.shared_value(neurons, input) => {
                 lanes.for_each(|(lane, _)| *lane = value);
             }
-            Input::Uniform(key) => {
-                let first = neurons.first + strip.start as u32;
-                lanes.for_each(|(lane, place)| *lane = uniform(key.mixed([input.step, first + place])[0]));
+            Input::Uniform(key, ticks) => {
+                let (first, tick) = (neurons.first + strip.start as u32, ticks.count(input.step));
+                lanes.for_each(|(lane, place)| *lane = uniform(key.mixed([tick, first + place])[0]));
             }
             _ => {
                 let column = self.column(sources, register, strip, input);

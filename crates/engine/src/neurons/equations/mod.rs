@@ -144,9 +144,13 @@ impl EquationNeurons {
                     let given = model.initial[variable].as_ref().expect("only a given value has a slot");
                     (given, key(Purpose::InitialValue, variable))
                 }
-                Slot::Uniform(stream) => (&uniform, key(Purpose::InitialNoise, stream)),
+                Slot::Uniform(stream) => (&uniform, key(Purpose::InitialNoise, stream.number as usize)),
                 Slot::SharedUniform(stream) => {
-                    return lanes.fill(values::draw(&uniform, key(Purpose::InitialNoise, stream), 0));
+                    return lanes.fill(values::draw(
+                        &uniform,
+                        key(Purpose::InitialNoise, stream.number as usize),
+                        0,
+                    ));
                 }
                 Slot::Index => {
                     return *lanes =

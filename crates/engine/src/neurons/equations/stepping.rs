@@ -10,7 +10,9 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use ranvier_equations::{Compiled, LANES, Register, SilentStep, Slot, StepOutcome, StepRoutine, Tuning};
+use ranvier_equations::{
+    Compiled, LANES, Register, SilentStep, Slot, StepOutcome, StepRoutine, Stream, Tuning,
+};
 use ranvier_model::SpikeTrains;
 use ranvier_random::Purpose;
 use ranvier_simd::{dispatch, set_bits};
@@ -283,16 +285,16 @@ impl<'a> Stepper<'a> {
     /// Goes on with the step of the neurons in the registers. Gives a bit for each lane that was set aside.
     fn advance(&self, workspace: &mut Workspace, lanes: usize, neuron_in: impl Fn(usize) -> u32) -> u64 {
         let step = workspace.step;
-        let draw = |stream: usize, neuron, round: u32| {
+        let draw = |stream: Stream, neuron, round: u32| {
             // The spikes at the beginning of a step get other numbers than those at its end.
             let round = if self.is_early_input { !round } else { round };
             let key = self
                 .neurons
                 .keys
                 .noise
-                .child(Purpose::EquationNoise, stream as u32)
+                .child(Purpose::EquationNoise, stream.number)
                 .child(Purpose::Attempt, round);
-            uniform(key.words([self.neurons.first + neuron, step])[0])
+            uniform(key.words([self.neurons.first + neuron, stream.ticks.count(step)])[0])
         };
         workspace.advance(self.neurons.level, self.step_programs(), lanes, neuron_in, draw)
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::Level;
 use fearless_simd::prelude::*;
+use ranvier_equations::Stream;
 use ranvier_model::{NeuronId, Seeds, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{self as simd, LANES, dispatch};
@@ -48,10 +49,11 @@ impl PassKeys {
     }
 
     /// The key of one `stream` of numbers in the `nth` pass, in a `step`.
-    pub fn of(&self, nth: usize, step: Step, stream: usize) -> Key {
+    pub fn of(&self, nth: usize, step: Step, stream: Stream) -> Key {
+        let nth = if stream.is_named() { 0 } else { nth };
         let key =
-            self.key.child(Purpose::SynapsePass, nth as u32).child(Purpose::EquationNoise, stream as u32);
-        key.child(Purpose::Interval, step)
+            self.key.child(Purpose::SynapsePass, nth as u32).child(Purpose::EquationNoise, stream.number);
+        key.child(Purpose::Interval, stream.ticks.count(step))
     }
 
     /// Fills some `values` with the numbers that [`SynapseNames::draw`] gives to these `synapses` of one `source`.

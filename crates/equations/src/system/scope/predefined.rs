@@ -5,14 +5,14 @@ use std::f64::consts::{E, PI};
 use super::{RESERVED, Scope, TargetSum, UNDELAYED};
 use crate::error::{Result, TextLocation};
 use crate::graph::Id;
-use crate::machine::Slot;
+use crate::machine::{Slot, Stream, Ticks};
 use crate::syntax::Name;
 use crate::system::functions::{self, TypedNode};
 use crate::system::rounding;
 use crate::units::{self, Quantity};
 
 /// The kind of slot that holds a random number: one for each neuron, for each spike, or for the whole population.
-type RandomSlot = fn(usize) -> Slot;
+type RandomSlot = fn(Stream) -> Slot;
 
 impl<'a> Scope<'a, '_> {
     pub(super) fn predefined(
@@ -94,12 +94,48 @@ impl<'a> Scope<'a, '_> {
 
     pub(super) fn uniform(&mut self, draws: RandomSlot) -> Id {
         self.random_streams += 1;
-        self.graph.slot(draws(self.random_streams - 1))
+        self.graph.slot(draws(Stream::by_place(self.random_streams - 1)))
     }
 
-    /// By the method of Box and Muller.
+    /// `rand` or `randn` with arguments: the name of a stream, and its ticks. One that is not constant is `None`.
+    pub(super) fn draw_from_named(
+        &mut self,
+        origin: TextLocation,
+        function: &str,
+        [name, first, every]: [Option<f64>; 3],
+    ) -> Result<Id> {
+        let whole = |value: Option<f64>, low: f64, high: f64| {
+            value.filter(|it| it.fract() == 0.0 && (low..=high).contains(it))
+        };
+        let (Some(name), Some(first), Some(every)) = (
+            whole(name, 0.0, (Stream::NAMES - 1).into()),
+            whole(first, i32::MIN.into(), i32::MAX.into()),
+            whole(every, 1.0, u32::MAX.into()),
+        ) else {
+            let fix = format!(
+                "write {function}(), or {function}(stream, first, every) with whole constants: \
+                 stream from 0 and below 2**30, and every from 1"
+            );
+            return origin.refuse(format!("{function} cannot take this"), fix);
+        };
+        let (ticks, draws) = (Ticks { first: first as i32, every: every as u32 }, self.draws());
+        let receptor = self.weight.and(self.ordered_receptor).filter(|_| !self.is_shared);
+        let [size, turns] = Stream::named(name as u32, ticks, receptor).map(draws);
+        let size = self.graph.slot(size);
+        if function == "rand" {
+            return Ok(size);
+        }
+        let turns = self.graph.slot(turns);
+        Ok(self.normal_from(size, turns))
+    }
+
     pub(super) fn normal(&mut self, draws: RandomSlot) -> Id {
         let (size, turns) = (self.uniform(draws), self.uniform(draws));
+        self.normal_from(size, turns)
+    }
+
+    /// From two uniform numbers, by the method of Box and Muller.
+    fn normal_from(&mut self, size: Id, turns: Id) -> Id {
         let (log, angle) = (self.graph.log(size), self.graph.multiply(turns, 2.0 * PI));
         let square = self.graph.multiply(log, -2.0);
         let (radius, cosine) = (self.graph.sqrt(square), self.graph.cos(angle));

@@ -20,7 +20,7 @@ impl PlasticSynapses {
         slots: &Slots,
         columns: &mut [SpacedColumn],
     ) {
-        for (stream, column) in columns[rule.numbers.draws()].iter_mut().enumerate() {
+        for (&stream, column) in rule.numbers.streams.iter().zip(&mut columns[rule.numbers.draws()]) {
             let mut of_step = None::<(_, Key)>;
             for (part, slots) in slots.by_part() {
                 let (before, spike) = (&spikes[..part.spike as usize], &spikes[part.spike as usize]);

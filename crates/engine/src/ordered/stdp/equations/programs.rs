@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fearless_simd::Level;
-use ranvier_equations::{CompiledSynapse, Routine, Slot};
+use ranvier_equations::{CompiledSynapse, Routine, Slot, Stream};
 use ranvier_model::{SynapseEquations, Value};
 use ranvier_wiring::SynapseRecords;
 
@@ -33,8 +33,8 @@ pub struct Numbering {
     target_variables: usize,
     /// The indices of the source's own variables that its spikes carry.
     carried: Vec<usize>,
-    /// How many random numbers `on_pre` draws.
-    draws: usize,
+    /// Those of the random numbers that `on_pre` draws.
+    pub streams: Vec<Stream>,
 }
 
 /// The items of the parameters that are drawn or listed for each synapse.
@@ -43,7 +43,7 @@ pub fn drawn_items(equations: &SynapseEquations) -> impl Iterator<Item = usize> 
 }
 
 /// Those of the random numbers that a `routine` draws. Each form of a model numbers them otherwise, but in the same order.
-fn streams(routine: &Routine) -> BTreeSet<usize> {
+fn streams(routine: &Routine) -> BTreeSet<Stream> {
     routine
         .slots
         .iter()
@@ -78,7 +78,9 @@ impl Numbering {
             carried: (0..compiled.source_variables.len())
                 .filter(|&it| compiled.source_variables[it].is_read_by_on_pre)
                 .collect(),
-            draws: streams(&compiled.events.on_pre).len(),
+            streams: (streams(&compiled.events.on_pre).into_iter().enumerate())
+                .map(|(nth, it)| if it.is_named() { it } else { Stream::by_place(nth) })
+                .collect(),
         }
     }
 
@@ -130,7 +132,7 @@ impl Numbering {
     /// The columns for the random numbers of `on_pre`.
     pub fn draws(&self) -> Range<usize> {
         let first = self.of_target(self.target_variables);
-        first..first + self.draws
+        first..first + self.streams.len()
     }
 
     /// How many columns there are.

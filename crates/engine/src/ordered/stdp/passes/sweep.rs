@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use fearless_simd::Level;
-use ranvier_equations::{Routine, Slot, Sweep};
+use ranvier_equations::{Routine, Slot, Stream, Sweep};
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
 use ranvier_random::Key;
@@ -43,7 +43,7 @@ pub enum Input {
     /// The variable of their sources with this number.
     OfSource(usize),
     /// This stream of random numbers.
-    Uniform(usize),
+    Uniform(Stream),
 }
 
 /// Where one goes.
