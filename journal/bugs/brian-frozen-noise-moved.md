@@ -31,6 +31,7 @@ A named stream in an ordered receptor now counts only the spikes that this recep
 **Cost.** A subtraction for each stream and strip of neurons, and a division where a tick has several steps. That was not timed. The idle steps are gone.
 
 **Limits.** Synapses that a change turns into a population, which the device reports as slow, draw from other streams. A draw in a receptor belongs to the step in which the spike arrives, so it moves with that pathway's own delay.
+Synapses that fail draw otherwise if their weights are listed than if those are equal.
 A worker's task without a `seed` still gets its noise by the worker. The device cannot tell tasks apart without hooks into each kind of pool, and a key made from the model would give equal trials equal noise.
 
 **Test.** `test_one_seed_gives_each_condition_the_same_input` and the four tests after it in `tests/brian/test_reruns.py`, and `tests/package/test_named_streams.py`.
