@@ -666,6 +666,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Common slips ended in Python's own errors, or got advice that did not fit](slips-ended-in-pythons-own-errors.md)
 - [Two releases gave one warm-up two meanings](two-releases-gave-one-warm-up-two-meanings.md)
 - [A resumed run copied its values in flight for all readers at once](values-in-flight-were-copied-for-all-readers-at-once.md)
+- [A fork of numerics 9 gave a projection the events of the wrong old input](a-fork-took-the-wrong-old-input.md)
 
 ## Tests that failed now and then
 

@@ -72,6 +72,13 @@ def spelt_otherwise() -> Tree:
     return onto_cells(rules, [{"longest": 3}, *others])
 
 
+def mirrored() -> Tree:
+    """Numerics 9 had one input for the two frozen projections, although one condition is mirrored."""
+    rules = {"own": voltage_rule(), "mirrored": voltage_rule(event="{mean} < V_m_post")}
+    first = {"synapse_model": "mirrored", "longest": 3, "learning": False}
+    return onto_cells(rules, [first, {"longest": 3}, {"longest": 30, "learning": False}])
+
+
 def lazy_neighbours() -> Tree:
     """Numerics 9 saved the events of the second projection as those of the first, which has none."""
     depressing = {
@@ -88,6 +95,7 @@ MODELS = {
     "half_frozen": half_frozen(),
     "lazy": half_frozen(lazy=True),
     "spelt_otherwise": spelt_otherwise(),
+    "mirrored": mirrored(),
     "lazy_neighbours": lazy_neighbours(),
 }
 

@@ -2,6 +2,7 @@
 
 import copy
 import tarfile
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -89,8 +90,13 @@ def _old_stores(tmp_path: Path) -> None:
 
 
 @pytest.mark.usefixtures("_old_stores")
-@pytest.mark.parametrize("changes", [{}, {"projections.*.learning": True}, {"projections.*.learning": False}])
-@pytest.mark.parametrize("name", MODELS)
+@pytest.mark.parametrize(
+    ("name", "changes"),
+    [
+        *product(MODELS, [{}, {"projections.*.learning": True}, {"projections.*.learning": False}]),
+        ("mirrored", {"projections.2.learning": True}),
+    ],
+)
 def test_a_fork_of_numerics_9_goes_on_as_a_run_of_this_release_does(name: str, changes: Tree) -> None:
     model = rv.Model.from_dict(MODELS[name])
     for path, value in changes.items():

@@ -8,6 +8,7 @@ mod columns;
 mod executable;
 mod integral;
 mod interpreter;
+mod likeness;
 pub mod math;
 mod meaning;
 mod silent;

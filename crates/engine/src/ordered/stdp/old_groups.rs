@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
 use ranvier_equations::CompiledSynapse;
 use ranvier_model::{ElementType, Network, NeuronStates, Projection, StateColumn, Step};
@@ -82,9 +83,15 @@ fn origins_of(all: &[Projection], index: usize, firsts: &[usize]) -> Option<Vec<
     let own = &all[index];
     let earlier =
         firsts.iter().copied().filter(|&it| it < index && Reading::of(&all[it]) == Reading::of(own));
-    let routines = |it| (&compiled(it).post_update, &compiled(it).post_event);
-    let alike =
-        earlier.clone().filter(|&it| share_an_input(&all[it], own) || routines(&all[it]) == routines(own));
+    // The order of a routine followed settings that a fork may have changed, so only what it computes can tell.
+    let computes_alike = |other| {
+        let routines = |it| [&compiled(it).post_update, &compiled(it).post_event];
+        zip(routines(other), routines(own)).all(|pair| match pair {
+            (Some(theirs), Some(ours)) => theirs.computes_like(ours),
+            (theirs, ours) => theirs == ours,
+        })
+    };
+    let alike = earlier.clone().filter(|&it| share_an_input(&all[it], own) || computes_alike(&all[it]));
     let (alike, earlier) = (Vec::from_iter(alike), Vec::from_iter(earlier));
     if alike.is_empty() { (earlier.len() == 1).then_some(earlier) } else { Some(alike) }
 }
