@@ -20,13 +20,13 @@ from .random_scripts import Script
 
 NOISY = """
 G = NeuronGroup(5, '''
-    dv/dt = (a - b + c - v)/(10*ms) + xi_v/sqrt(90*ms) : 1
+    dv/dt = (a - b + c - v)/(10*ms) + v*xi_v/sqrt(90*ms) : 1
     da/dt = -a/(3*ms) + xi_a/sqrt(3*ms) : 1
     db/dt = -b/(9*ms) + (xi_b + xi_a)/sqrt(9*ms) : 1
     c = d*h + f : 1
     d = a + rand() : 1 (constant over dt)
     h = b*rand() : 1 (constant over dt)
-    f = exp(-dt/ms)*a + sin(dt/ms)*b : 1''', threshold="v > 0.01", reset="v = 0", method="euler")
+    f = exp(-dt/ms)*a + sin(dt/ms)*b : 1''', threshold="v > 0.01", reset="v = 0", method="heun")
 P = PoissonGroup(5, 900*Hz)
 A = Synapses(P, G, on_pre="a += 0.1; b += 0.2; v += 0.01*rand()", delay=1*ms); A.connect()
 B = Synapses(G, G, "dw/dt = (xi_1 - xi_2)/sqrt(ms) : 1 (clock-driven)", on_pre="a += w", method="euler")
@@ -38,7 +38,7 @@ net = Network(collect(), inputs); net.run(2*ms); net.run(1*ms)
 
 def main() -> None:
     first, end, litter = map(int, sys.argv[1:])
-    texts = [NOISY]
+    texts = [NOISY, NOISY.replace("v*xi_v", "xi_v").replace("heun", "euler")]
     texts += [str(writer(seed)) for seed in range(first, end) for writer in (Script, CoupledScript)]
     simulate = RanvierDevice.simulate
 

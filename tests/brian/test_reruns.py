@@ -17,8 +17,8 @@ from .comparing import assert_as_in_brian, outcome_of, run_script
 
 
 def test_neither_hash_seeds_nor_garbage_reach_a_model() -> None:
-    """With BRIAN_RELAUNCHED=10 it also tries so many seeds of the random scripts."""
-    count = os.environ.get("BRIAN_RELAUNCHED", "0")
+    """With BRIAN_RELAUNCHED=10 it tries so many seeds of the random scripts, and not 2."""
+    count = os.environ.get("BRIAN_RELAUNCHED", "2")
 
     def start(hash_seed: int, litter: int) -> subprocess.Popen[str]:
         command = [sys.executable, "-m", "tests.brian.relaunching", "0", count, str(litter)]
@@ -28,7 +28,7 @@ def test_neither_hash_seeds_nor_garbage_reach_a_model() -> None:
     launches = [start(1, 0), start(2, 9), start(3, 8)]
     first, *others = (it.communicate()[0].splitlines() for it in launches)
     assert [it.returncode for it in launches] == [0] * 3
-    assert len(first) >= 2
+    assert len(first) > 6
     assert others == [first] * 2
 
 
