@@ -684,3 +684,4 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A late commit made a launch refuse its own script](a-late-commit-made-a-launch-refuse-its-script.md)
 - [A test of spoilt heartbeats passed only when it tested nothing](a-test-of-heartbeats-passed-when-it-tested-nothing.md)
 - [The tests of memory measured the page cache](tests-of-memory-measured-the-page-cache.md)
+- [A test depended on the length of its folder's name](a-test-depended-on-the-length-of-its-folder.md)
