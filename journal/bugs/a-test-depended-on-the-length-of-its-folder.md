@@ -1,6 +1,6 @@
 # A test depended on the length of its folder's name
 
-**Found by** a whole run of CI, after the test had passed 20 times in a row by itself.
+**Found by** a whole run of CI, and of the Brian suite, after the test had passed 20 times in a row by itself.
 
 **The fault.** A Brian script with a fork server ended with "AF_UNIX path too long".
 

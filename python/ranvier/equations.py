@@ -31,8 +31,6 @@ class NeuronModel:
         refractory: How long it is refractory, or the condition under which it stays so.
         fires_while_refractory: Whether the threshold is tested even then.
         receptors: For each name, what a spike does, as in `{"ampa": "g += weight"}`.
-        ordered_receptors: The names of those that take each weight as it was passed on, one after the other.
-        keeps_tiny_values: Whether a variable that decays below 1e-50 is kept from becoming 0.
         nmda_receptor: The name of a receptor that saturates for each source, like NMDA in `iaf_bw_2001`.
         initial: The statements that set the state at time 0. Other variables begin at 0.
         update: Statements that are run in every step, before the threshold is tested.
@@ -68,8 +66,6 @@ class NeuronModel:
     spike_count: str | None = None
     requires: str | None = None
     weights: Mapping[str, float] | None = None
-    ordered_receptors: Sequence[str] | None = None
-    keeps_tiny_values: bool | None = None
 
     def __post_init__(self) -> None:
         self.to_tree()

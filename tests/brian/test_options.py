@@ -80,10 +80,8 @@ if __name__ == "__main__":
     ],
 )
 def test_workers_without_a_seed_get_their_own_noise_and_stores(
-    tmp_path_factory: pytest.TempPathFactory, mode: str, start: str, options: tuple[str, ...]
+    tmp_path: Path, mode: str, start: str, options: tuple[str, ...]
 ) -> None:
-    # A fork server's socket lies in this folder, and a socket's path must be short.
-    tmp_path = tmp_path_factory.mktemp("pool")
     text = POOL.format(mode=mode, seeding="pass", start=start, workers=2, tasks=1, order=[0, 1])
     assert len(set(answer_of(tmp_path, text, "--out", "out", *options))) == 2
     assert len(stores_in(tmp_path / "out")) == 2

@@ -45,7 +45,7 @@ def test_the_fork_that_continues_an_old_run_stays_in_its_bucket(
     for file in filter(Path.is_file, old.rglob("*")):
         bucket.objects[f"{prefix}{file.relative_to(old)}"] = file.read_bytes()
     command = call("run", store, "--out", store, "--duration=80").stderr.split("`")[1]
-    assert f" --out s3://bucket/{fork} " in command
+    assert command.endswith(f" --out s3://bucket/{fork}")
     ranvier(*shlex.split(command)[1:], "--threads=1")
     assert json.loads(ranvier("verify", f"s3://bucket/{fork}", "--json"))["committed_ms"] == 80
     assert ranvier("spikes", store) == ranvier("spikes", old)

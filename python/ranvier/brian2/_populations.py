@@ -7,6 +7,7 @@ and reset become the model's `update`, so every method and every order of the sc
 from __future__ import annotations
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,6 +29,14 @@ from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled
 
 Indices = NDArray[np.int64]
+
+
+@dataclass(frozen=True, kw_only=True)
+class _ExactNeuronModel(NeuronModel):
+    """A model with the two keys of a model file that give Brian's arithmetic to the bit."""
+
+    ordered_receptors: list[str] | None
+    keeps_tiny_values: bool
 
 
 class Probe(NamedTuple):
@@ -246,7 +255,7 @@ class Population:
         first_rows = {
             it: Sampled(self.program.params[it].values[:1], interval=1) for it in self.program.tables.values()
         }
-        neuron_model = NeuronModel(
+        neuron_model = _ExactNeuronModel(
             f"{self.name}_model",
             "\n".join(self.program.equations),
             params=(self.program.params | first_rows) or None,
