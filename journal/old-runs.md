@@ -51,5 +51,4 @@ Someone who wrote none of this made stores with 3e61681d, and compared today's r
 | For a store that is a whole bucket, the printed fork went to another bucket | `-continued` was appended to its name | It goes into the bucket |
 | A warning said that the spikes were confirmed, and a refusal followed | It is printed before the work | It no longer says so |
 
-The old bound on a list's weights is not imitated. It followed each group of sources for each target, and `has_old_lists` takes every factor to meet the heaviest weight.
-Where the two lead to another scale, as they can after many normalisations, the digests refuse the run.
+The old bound on a list's weights was not imitated at first, so the digests refused a run after many normalisations. [It now is](bugs/an-old-loop-missed-its-stored-readings.md).

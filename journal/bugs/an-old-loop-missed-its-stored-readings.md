@@ -8,7 +8,13 @@
 
 **Fix.** If the script's own spelling finds no answer, each beginning of the stored edits is tried, and counts if it leads to the script's model. A replay of a run of numerics 8 or earlier is no longer refused for its sums, since the log confirms it or not.
 
-**Left.** That release dropped a step's answers whenever an edit changed the scale of the sums. A reading *before* such an edit has to be computed again. This release bounds the weights of a list in another way, so once those sums are coarse enough to move a spike, the replay differs, and is refused.
-The script of 150 rounds came to round 91. Mending that takes the old release's bounds, kept only for runs whose weights it had distorted.
+**The second cause.** That release dropped a step's answers whenever an edit changed the scale of the sums, so a reading *before* such an edit has to be computed again. The replay took every factor to meet the heaviest weight, whereas the old
+release followed each group of sources for each target. In round 91 of 150 the two scales were coarse enough to differ by a spike, and the log refused the replay.
 
-**Tests.** `tests/package/test_old_readings.py`, and the last of `tests/known_issues/test_old_runs.py`.
+| option | why not |
+|---|---|
+| apply the stored edits to the list, without a replay | it serves only lists. A voltage that is read before the factor is dropped too |
+| try scales until the log agrees | a guess, with a replay for each population and scale |
+| **keep the old bound, for old runs only** | chosen: `old_weight_bound.rs`, 120 lines. It also serves repairs, replays and reads at earlier times |
+
+**Tests.** `tests/package/test_old_readings.py`.

@@ -15,7 +15,7 @@ def is_returned(name: str) -> bool:
     return bool(loop(name, name) == json.loads(Path(f"{name}.json").read_text()))
 
 
-@pytest.mark.parametrize("name", LOOPS[:2])
+@pytest.mark.parametrize("name", LOOPS)
 def test_its_script_gets_what_it_had_read(name: str, capfd: pytest.CaptureFixture[str]) -> None:
     assert is_returned(name)
     said = capfd.readouterr().err

@@ -34,6 +34,7 @@ mod nest;
 mod network;
 mod neuron_value;
 mod node;
+mod old_weight_bound;
 mod packed_weights;
 mod passes;
 mod receptor;

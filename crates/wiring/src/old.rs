@@ -28,6 +28,7 @@ pub fn wire_as_in((numerics, inherits_coarse_sums): (u32, bool), network: &mut N
     network.projections.iter_mut().for_each(|projection| projection.old_numerics = old);
     network.past.has_coarse_sums = numerics <= OLDEST_CURRENT || inherits_coarse_sums;
     network.past.has_old_lists = numerics <= 8;
+    network.past.has_one_source_group = numerics <= 7;
 }
 
 /// The parts of the definition of synapses in which the versions differ.

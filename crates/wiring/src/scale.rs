@@ -30,7 +30,10 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
     let (rough, mut wanted) = (rough_scale(network, incoming), f64::INFINITY);
     let projections = || incoming.iter().map(|&index| &network.projections[index]);
     for projection in projections() {
-        wanted = wanted.min(coarsest_quantum(projection));
+        wanted = wanted.min(match network.past.has_old_lists {
+            true => coarsest_quantum_for(projection, projection.heaviest_in_old_run(network)),
+            false => coarsest_quantum(projection),
+        });
         if !projection.ends_on_ordered_receptor()
             && let Some(list) =
                 projection.rule.list().filter(|it| it.has_weights && !network.past.has_coarse_sums)
@@ -60,7 +63,11 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> Result<FixedP
 pub fn rough_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
     let projections = incoming.iter().map(|&index| &network.projections[index]);
     FixedPointScale::new(projections.map(|it| {
-        input(network, it, indegree::rough_bound(network, it), heaviest(it, it.heaviest_possible()))
+        let assigned = match network.past.has_old_lists {
+            true => it.heaviest_in_old_run(network),
+            false => it.heaviest_possible(),
+        };
+        input(network, it, indegree::rough_bound(network, it), heaviest(it, assigned))
     }))
 }
 
@@ -83,6 +90,11 @@ fn input(network: &Network, projection: &Projection, indegree: f64, heaviest: f6
 
 /// The largest quantum with which a projection's weights still follow their distribution.
 pub fn coarsest_quantum(projection: &Projection) -> f64 {
+    coarsest_quantum_for(projection, projection.heaviest_named())
+}
+
+/// The same with this bound on the weights that are `assigned`.
+fn coarsest_quantum_for(projection: &Projection, assigned: Option<f64>) -> f64 {
     if is_only_counted(projection) {
         return 1.0;
     }
@@ -93,7 +105,7 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
         0.0 => f64::INFINITY,
         weight => (weight / QUANTA_FOR_SEVEN_DIGITS).max(HARMLESS_QUANTUM),
     };
-    let heaviest = heaviest(projection, projection.heaviest_named());
+    let heaviest = heaviest(projection, assigned);
     let for_constant = for_initial.min(heaviest / QUANTA_FOR_SEVEN_DIGITS);
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     let coarsest = match weight {
@@ -121,7 +133,7 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
 /// The greatest magnitude of a weight for which the sums of a static projection's targets have room.
 pub fn heaviest_weight(network: &Network, projection: &Projection) -> Result<f64, ModelError> {
     let assigned = match network.past.has_old_lists {
-        true => projection.heaviest_possible(),
+        true => projection.heaviest_in_old_run(network),
         false => projection.heaviest_assigned(network)?,
     };
     Ok(heaviest(projection, assigned))

@@ -63,6 +63,8 @@ pub struct RunPast {
     /// Whether the run itself has numerics 8 or earlier. There a list's weights followed from the assignments of the present
     /// model alone, and setting them did not make the sums finer. Such a run is only listed and computed again.
     pub has_old_lists: bool,
+    /// Whether the run itself has numerics 7 or earlier, whose bound on a list's weights did not tell its sources apart.
+    pub has_one_source_group: bool,
     /// The numbers of the projections that did not learn in its parent's last step, if the parent's state does not say that.
     pub frozen_in_old_parent: Option<Vec<usize>>,
 }

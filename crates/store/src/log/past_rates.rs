@@ -41,6 +41,7 @@ impl Store {
             has_coarse_sums: log.header().has_coarse_sums(),
             has_old_failures: log.header().has_old_failures(),
             has_old_lists: log.header().numerics <= 8,
+            has_one_source_group: log.header().numerics <= 7,
             frozen_in_old_parent: log.header().parent.as_ref().and_then(|it| it.frozen.clone()),
         })
     }
