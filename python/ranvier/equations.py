@@ -68,6 +68,7 @@ class NeuronModel:
     weights: Mapping[str, float] | None = None
 
     def __post_init__(self) -> None:
+        vars(self).update(_copied(vars(self)))
         self.to_tree()
 
     def to_tree(self) -> Tree:
@@ -128,11 +129,19 @@ class SynapseModel:
     requires: str | None = None
 
     def __post_init__(self) -> None:
+        vars(self).update(_copied(vars(self)))
         self.to_tree()
 
     def to_tree(self) -> Tree:
         """Return its entry in a model file's `synapse_models`."""
         return _checked_entry(self, "synapse_models")
+
+
+def _copied(value: Any) -> Any:
+    """Copy all dictionaries and lists. A script may go on to fill them for its next definition."""
+    if isinstance(value, dict):
+        return {key: _copied(it) for key, it in value.items()}
+    return [_copied(it) for it in value] if isinstance(value, list) else value
 
 
 def _checked_entry(model: NeuronModel | SynapseModel, table: str) -> Tree:

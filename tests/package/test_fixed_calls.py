@@ -117,6 +117,15 @@ def test_a_stimulus_keeps_the_numbers_that_its_arrays_had() -> None:
     ]
 
 
+def test_a_definition_keeps_what_its_dictionaries_and_lists_held() -> None:
+    params, statement = {"tau": 5}, {"every": 20, "statements": "w *= 0.5"}
+    neuron = rv.NeuronModel("own", "dv/dt = -v/tau : mV", params=params)
+    synapse = rv.SynapseModel("own", "w : 1", params=params, on_pre="w += tau", periodic=[statement])  # type: ignore[list-item]
+    trees = neuron.to_tree(), synapse.to_tree()
+    params["tau"], statement["every"] = 7, 7
+    assert (neuron.to_tree(), synapse.to_tree()) == trees
+
+
 def test_a_simulation_keeps_its_options(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
     rv.run(driven(400), "warm", 10, **QUIET)
     times = [15.0]
