@@ -179,6 +179,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The last window of shorter results counted spikes after their end](windows-beyond-the-end.md)
 - [`rv.start` ran what its model file held later](a-job-read-its-model-late.md)
 - [A loop got the spikes of another launch](a-loop-got-the-spikes-of-another-launch.md)
+- [A new model hid that another launch had taken a script's steps](a-new-model-hid-the-steps-of-another-launch.md)
+- [The steps of a runaway could not be kept if only a retired run had them](a-runaway-in-a-retired-run-could-not-be-kept.md)
+- [After Ctrl-C, a script retired the steps of another launch](an-interrupted-script-retired-the-steps-of-another-launch.md)
 - [A read after the kept steps of a runaway raised in one pass, and answered in the next](a-read-after-a-kept-runaway-raised.md)
 - [A removed run still chose the model of the next launch](a-removed-run-chose-the-next-model.md)
 - [A `run` that was repeated after a runaway raised, and moved the time](a-repeated-run-raised-and-moved-the-time.md)
@@ -291,6 +294,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A sparse matrix that lacked a synapse gave it a delay of 0](a-missing-sparse-entry-was-0.md)
 - [A pair in one step was forgotten if its source fell silent](a-pair-in-one-step-was-forgotten.md)
 - [`set` on a stimulus also changed what was not named](a-stimulus-kept-its-callers-array.md)
+- [A model of your own kept its caller's dictionary](a-definition-kept-its-callers-dictionary.md)
 - [A swept value was overruled in silence](a-swept-value-was-overruled.md)
 - [A switch of learning dropped the spikes in flight](a-switch-of-learning-regrouped-the-state.md)
 - [The windows decided whether a weight that overflowed for a while ended the run](a-weight-overflowed-and-returned.md)

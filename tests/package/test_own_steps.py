@@ -1,6 +1,7 @@
 """A script gets only steps that its own inputs have computed, whoever else has been at its store."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -75,6 +76,38 @@ def test_a_loop_is_refused_after_another_launch_has_taken_its_steps_without_its_
     assert rv.open("store").digest == rv.run(cell_with(400)[0], until, **QUIET).digest
 
 
+@pytest.mark.parametrize("overwrite", [False, True])
+@pytest.mark.parametrize("call", ["get", "advance", "run", "close"])
+def test_a_new_model_does_not_hide_that_another_launch_has_taken_the_steps_before_it(
+    call: str, overwrite: bool
+) -> None:
+    model, cell = cell_with(400)
+    simulation = rv.Simulation(model, "store", window=100_000, overwrite=overwrite, **QUIET)
+    with losing_machines():
+        simulation.run(100)
+        cell.set(V_m=-50)
+        simulation.advance(50)
+    assert command("run", "store", "--out=store", "--duration=200").returncode == 0
+    model.set("rate_limit", 900)
+    with pytest.raises(rv.DifferentRunError):
+        getattr(simulation, call)(*{"get": (cell, "V_m"), "close": ()}.get(call, (100,)))
+    with contextlib.suppress(rv.DifferentRunError):
+        simulation.close()
+    assert rv.open("store").digest == rv.run(cell_with(400)[0], 200, **QUIET).digest
+
+
+def test_a_new_model_follows_the_same_steps_of_another_launch() -> None:
+    model, _ = cell_with(400)
+    with rv.Simulation(model, "store", window=100_000, **QUIET) as simulation:
+        with losing_machines():
+            simulation.run(100)
+            simulation.advance(50)
+        assert command("run", "store", "--out=store", "--duration=200").returncode == 0
+        model.set("rate_limit", 900)
+        times = simulation.run(100).spikes().times
+    assert list(times) == list(rv.run(cell_with(400)[0], 250, **QUIET).spikes().times)
+
+
 @pytest.mark.parametrize("other", ["a new run", "a backup"])
 def test_a_loop_does_not_go_on_in_another_run_of_the_same_length(other: str) -> None:
     model, cell = cell_with(400)
@@ -98,6 +131,30 @@ def test_a_loop_does_not_go_on_in_another_run_of_the_same_length(other: str) -> 
     with contextlib.suppress(rv.RanvierError):
         simulation.close()
     assert rv.open("store").digest == digest
+
+
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_only_its_own_steps_give_way_after_a_call_that_was_cut_short(
+    is_extended: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt_after_a_commit(machines: _session._Machines, line: str) -> None:
+        show(machines, line)
+        if line.startswith("{") and json.loads(line).get("committed_ms", 0) > 100:
+            raise KeyboardInterrupt
+
+    (model, cell), show = cell_with(400), _session._Machines.show
+    with rv.Simulation(model, "store", **QUIET) as simulation:
+        simulation.run(100)
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):  # noqa: PT012
+            patch.setattr(_session._Machines, "show", interrupt_after_a_commit)
+            simulation.run(1e8)
+        if is_extended:
+            until = rv.open("store").committed + 5000
+            assert command("run", "store", "--out=store", f"--duration={until}").returncode == 0
+        cell.set(I_e=900)
+        with pytest.raises(rv.DifferentRunError) if is_extended else contextlib.nullcontext():
+            simulation.run(100)
+    assert len(rv.open("store").status()["retired"]) == (not is_extended)
 
 
 def first_inputs(store: str, *, is_fork: bool, ends_early: bool = False) -> list[float]:

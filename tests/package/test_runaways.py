@@ -255,3 +255,33 @@ def test_a_script_that_answers_by_raising_its_limit_hears_of_the_runaway_again()
                 simulation.run(1000)
             model.set("rate_limit", 1000)
             assert simulation.run(2000).committed == 2000
+
+
+def trying(store: str, step: str, currents: list[float], *, keeps: bool, **options: Any) -> tuple[float, str]:
+    """Each of the `currents` runs away. It may keep the steps of the last, and then calms the network."""
+    model, cell = cell_with(CALM)
+    with rv.Simulation(model, store, **QUIET | options) as simulation:
+        if options.get("window"):
+            simulation.run(options["window"])
+        for current in currents:
+            cell.set(I_e=current)
+            with pytest.raises(rv.RunawayError):
+                getattr(simulation, step)(500)
+        if keeps:
+            getattr(simulation, step)(500)
+        cell.set(I_e=CALM)
+        results = simulation.run(100)
+    return results.committed, results.digest
+
+
+@pytest.mark.parametrize("options", [{}, {"window": 500}], ids=["at the start", "later"])
+@pytest.mark.parametrize("step", ["run", "advance"])
+def test_the_steps_of_a_runaway_that_only_a_retired_run_has_can_be_kept(step: str, options: Any) -> None:
+    kept = trying("calm", step, [WILD], keeps=True, **options)
+    for _ in range(2):
+        assert trying("store", step, [WILD, 2 * WILD, WILD], keeps=True, **options) == kept
+    taken_back = trying("edited", step, [WILD], keeps=False, **options)
+    with pytest.raises(rv.DifferentRunError):
+        trying("edited", step, [WILD], keeps=True, **options)
+    assert rv.open("edited").digest == taken_back[1]
+    assert trying("edited", step, [WILD], keeps=True, overwrite=True, **options) == kept

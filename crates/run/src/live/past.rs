@@ -9,6 +9,7 @@ use ranvier_request::{Experiment, differences_after, other_numerics, returned_as
 use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, Store, digest_of_bytes};
 
 use super::stage::Stage;
+use super::steered::SteeredLaunch;
 use super::{ControlError, Script};
 use crate::control::encode;
 use crate::results::SpikeCursor;
@@ -211,16 +212,20 @@ impl Past {
         if step > stage.since {
             return Ok(self.next_change(step) > step);
         }
-        let theirs = self.editor_at(step).await?.model();
-        Ok(differences_after(self.history.header(), &theirs, &stage.first, step).is_empty())
+        self.has_whole_model(step, &stage.first).await
     }
 
-    /// Whether the run has had the model and the edits of the script's `stage`.
-    pub async fn has_stage(&mut self, stage: &Stage) -> Result<bool, Error> {
-        let edits = self.store.edits(&self.history, stage.since..stage.step).await?;
-        Ok((stage.since == stage.step || self.has_model(stage.since, stage).await?)
-            && self.next_change(stage.since + 1) >= stage.step
-            && EditSummary::of_all(edits.iter().map(Input::edit_summary)) == stage.edits)
+    async fn has_whole_model(&mut self, step: Step, model: &Model) -> Result<bool, Error> {
+        let theirs = self.editor_at(step).await?.model();
+        Ok(differences_after(self.history.header(), &theirs, model, step).is_empty())
+    }
+
+    /// Whether the run has had the model and the edits with which a `launch` has come to this `step`.
+    pub async fn has_steps_of(&mut self, launch: &SteeredLaunch, step: Step) -> Result<bool, Error> {
+        let edits = self.store.edits(&self.history, launch.since..step).await?;
+        Ok((launch.since == step || self.has_whole_model(launch.since, &launch.model).await?)
+            && self.next_change(launch.since + 1) >= step
+            && EditSummary::of_all(edits.iter().map(Input::edit_summary)) == launch.edits)
     }
 
     /// How far the run has gone on the way to `until` as a script would have it that does nothing more to its `stage`, and

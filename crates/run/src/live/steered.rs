@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ranvier_epoch::{EditedModel, Instruction, Replies, Steering};
 use ranvier_model::{Change, Model, Network, Step};
-use ranvier_store::Store;
+use ranvier_store::{EditSummary, Store};
 
 use super::ControlError;
 use super::asking::CommandLine;
@@ -36,6 +36,10 @@ pub struct SteeredLaunch {
     pub command: CommandLine,
     /// The first of its stage.
     pub model: Arc<Model>,
+    /// The step at which it has begun.
+    pub since: Step,
+    /// The edits of the steps that it has taken. The script may be in another stage before those are committed.
+    pub edits: Option<EditSummary>,
     pub steering: Steering<EditedNetwork>,
     /// No window passes a multiple of this. It is read from the log when it is needed.
     pub window_steps: Option<Step>,

@@ -36,6 +36,8 @@ pub struct FailedCall {
     /// The run that has their steps, and the last of those. While it has no others, it gives way to other inputs. The last step
     /// of a call that was cut short is not known, since a commit may still be on its way, and is `Step::MAX`.
     pub steps: Option<(RunId, Step)>,
+    /// That run's latest epoch once the machines of such a call had left. The commits of later ones are the work of others.
+    pub epoch: Option<u64>,
     /// The step at which the latest has passed the rate limit, until the script changes something.
     pub runaway: Option<Step>,
     /// Whether the script has been told so. Ctrl-C or a stop in that call can take the place of its error.
@@ -49,7 +51,9 @@ impl FailedCall {
 
     /// Whether the later steps of a `past` are all the work of failed calls.
     pub fn has_left(&self, past: &Past) -> bool {
-        self.steps.is_some_and(|(run, last)| run == past.history.run() && past.history.committed() <= last)
+        let history = &past.history;
+        self.steps.is_some_and(|(run, last)| run == history.run() && history.committed() <= last)
+            && self.epoch.zip(history.last_commit()).is_none_or(|(epoch, last)| last.epoch <= epoch)
     }
 
     /// For a script that leaves its store, after which new commits there are the work of others.
@@ -79,10 +83,13 @@ impl Controller {
         let settled = self.machines.settle(script, FAREWELL).await;
         let Some(call) = call.filter(|call| !call.is_judged) else { return settled };
         if let Some(run) = self.machines.opened.filter(|_| call.has_own_steps_only) {
-            self.course.failed.steps = Some((run, Step::MAX));
+            (self.course.failed.steps, self.course.failed.epoch) = (Some((run, Step::MAX)), None);
             if self.machines.run.is_some() {
                 // The launch may have retired the run that had our steps, and has then computed them again.
                 self.machines.see(run.into());
+            }
+            if let Ok(Ok(log)) = timeout(FAREWELL, self.asked.store.of_run(run).existing_summary()).await {
+                self.course.failed.epoch = Some(log.epoch().map_or(0, |epoch| epoch.number));
             }
         }
         _ = timeout(FAREWELL, self.judge_computed_steps(&call)).await;

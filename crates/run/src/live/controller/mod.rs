@@ -341,6 +341,8 @@ impl Controller {
             self.course.steered = Some(SteeredLaunch {
                 command,
                 model: self.stage.first.clone(),
+                since: step,
+                edits: None,
                 steering,
                 window_steps: None,
                 has_opened: false,
@@ -375,6 +377,7 @@ impl Controller {
             self.await_verdict(until, script).await?;
             self.course.has_computed = true;
             self.stage.arrive_at(until);
+            self.course.steered.iter_mut().for_each(|launch| launch.edits = self.stage.edits);
             self.course.answers.clear();
         }
         for ((asked, query), parts) in queries.into_iter().zip(answers) {
@@ -393,7 +396,8 @@ impl Controller {
         // The launch may have opened a run of somebody else.
         self.machines.opened = None;
         let mut past = self.read_past().await?.ok_or(ranvier_epoch::Error::Overtaken)?;
-        if !past.has_stage(&self.stage).await? {
+        let launch = self.course.steered.as_ref().expect("it has been overtaken");
+        if !past.has_steps_of(launch, self.step()).await? {
             return Err(ranvier_epoch::Error::Overtaken.into());
         }
         (self.course.steered, self.course.past) = (None, Some(past));

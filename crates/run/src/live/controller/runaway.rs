@@ -8,7 +8,7 @@ use std::future::Ready;
 use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::Step;
 use ranvier_request::differences_after;
-use ranvier_store::{ExpectedRun, LogSummary, Store};
+use ranvier_store::{ExpectedRun, LogSummary, RunId, Store};
 
 use super::Controller;
 use super::call::Call;
@@ -29,23 +29,24 @@ impl Controller {
             return Ok(());
         }
         let mut past = self.course.past.take();
-        let verdict = self.stored_verdict(past.as_mut(), until, ends_launch).await;
+        let verdict = self.stored_verdict(&mut past, until, ends_launch).await;
         self.course.past = past;
         let Some(Runaway { error, .. }) = verdict? else { return Ok(()) };
         self.course.call.iter_mut().for_each(|call| call.is_judged = true);
         Err(error.into())
     }
 
+    /// If the call keeps the steps of a runaway that only a retired run has, that becomes the `current` one.
     async fn stored_verdict(
         &mut self,
-        current: Option<&mut Past>,
+        current: &mut Option<Past>,
         until: Step,
         ends_launch: bool,
     ) -> Result<Option<Runaway>, Error> {
         let (step, store) = (self.step(), self.asked.store.clone());
         let is_at_start = step == self.asked.start;
         let mut history = None;
-        if let Some(past) = current {
+        if let Some(past) = current.as_mut() {
             if let Some(runaway) = self.unanswered_runaway(&past.store, &past.history).await? {
                 return Ok(Some(runaway));
             }
@@ -65,7 +66,7 @@ impl Controller {
         let Ok(runs) = store.runs().await else { return Ok(None) };
         for run in runs.replaced().filter(|run| run.is_whole()) {
             let (store, own) = (store.of_run(run.id), (!is_at_start).then_some(ExpectedRun::from(run.id)));
-            let verdict = async {
+            let judged = async {
                 let experiment = self.asked.experiment(&self.stage);
                 let Some(mut past) = Past::after(&store, own, experiment, step).await? else {
                     return Ok(None);
@@ -74,13 +75,42 @@ impl Controller {
                     return Ok(None);
                 }
                 let (reached, _) = past.agrees_through(&self.stage, until).await?;
-                self.judge(&past, step, reached, until, ends_launch).await
+                let verdict = self.judge(&past, step, reached, until, ends_launch).await?;
+                Ok::<_, Error>(Some((verdict, reached, past)))
             };
-            if let Ok(Some(runaway)) = verdict.await {
-                return Ok(Some(runaway));
+            let Ok(Some((verdict, reached, past))) = judged.await else { continue };
+            if verdict.is_some() {
+                return Ok(verdict);
+            }
+            if reached == until && self.course.failed.runaway == Some(until) {
+                return self.restore_kept_steps(past, until, current, runs.current).await.map(|()| None);
             }
         }
         Ok(None)
+    }
+
+    /// Restores a `retired` run whose runaway at this `step` the script keeps, if any run that is `in_the_way` may be replaced.
+    /// A launch would only fail there again.
+    async fn restore_kept_steps(
+        &mut self,
+        retired: Past,
+        step: Step,
+        current: &mut Option<Past>,
+        in_the_way: Option<RunId>,
+    ) -> Result<(), Error> {
+        let is_own = |run| match current.as_ref() {
+            Some(past) => past.history.run() == run && self.course.failed.has_left(past),
+            None => self.machines.opened == Some(run),
+        };
+        let (run, gives_way) =
+            (retired.history.run(), self.asked.options.request.overwrite || in_the_way.is_none_or(is_own));
+        if gives_way && self.asked.store.restore(run, in_the_way).await? == Some(run) {
+            (self.machines.opened, self.course.failed.steps) = (None, None);
+            self.course.call.iter_mut().for_each(|call| call.has_own_steps_only = false);
+            self.note_own_steps(&retired, step);
+            *current = Some(retired);
+        }
+        Ok(())
     }
 
     /// Finds out whether a `call` that has failed ran away, since its machines have given only an exit code.
@@ -89,7 +119,9 @@ impl Controller {
             return Ok(());
         }
         let Some(mut past) = self.read_past().await? else { return Ok(()) };
-        if self.course.steered.is_some() && !past.has_stage(&self.stage).await? {
+        if let Some(launch) = &self.course.steered
+            && !past.has_steps_of(launch, self.step()).await?
+        {
             return Ok(());
         }
         // A launch ends with the commit that has its runaway.
@@ -125,7 +157,8 @@ impl Controller {
     /// If the current run ends with a runaway of this script at `step`, its steps give way, whoever has computed them.
     fn note_own_steps(&mut self, Past { history, .. }: &Past, step: Step) {
         if history.last_commit().is_some_and(|last| last.start < step) {
-            self.course.failed.steps = Some((history.run(), history.committed()));
+            let failed = &mut self.course.failed;
+            (failed.steps, failed.epoch) = (Some((history.run(), history.committed())), None);
             self.machines.see(ExpectedRun::of(history));
         }
     }
