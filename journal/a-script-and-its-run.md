@@ -50,6 +50,14 @@ Three cases had been expected to stay.
 - **Deleting the retired wild run** still turns the runaway into a `DifferentRunError`, and `overwrite=True` gets past it. Computing each refused call first would make a refusal take hours for a large network. The calmed run's log does not say which model ran away, and at time 0 not even that one did.
   A note of the verdict in the store would do it, and is a change of the format. The refusal is clear, follows an act of the user, and loses nothing.
 
+An independent test of some 500 scripts found [a foreign history behind a new model](bugs/a-new-model-hid-the-steps-of-another-launch.md), [a run retired after Ctrl-C](bugs/an-interrupted-script-retired-the-steps-of-another-launch.md) and [a runaway that could not be kept](bugs/a-runaway-in-a-retired-run-could-not-be-kept.md), which are fixed.
+It also found a fourth case that stays. A script that catches an overflow and goes on with another model is refused at that call in its next pass, since a failed window leaves nothing in the store. It needs the same note, and is a known issue.
+
+That test also found two ways in which the store of *another* script changes a verdict, though never a spike. Both are known issues.
+
+- **Stored steps are judged by the stretches of their own `window`.** A launch does the same with a run that has run away, and restores a retired one, so the controller cannot mend it alone. The counts for a shorter window are not stored either.
+- **The count begins anew where the stored run says so.** Taking that for a difference between two histories would refuse each script from which a caught wild call has been deleted, which is the commoner edit. Counting from the script's own step needs a commit there.
+
 ## The test
 
 `tests/disturbing.py` runs a seeded script undisturbed, then four times on one store with two faults at drawn records of the log, and then beside a second writer. It serves the package and the three fronts.
@@ -59,4 +67,6 @@ After the rules had been built from their reports, some 200 scripts found five m
 That last one showed only once the faults were also aimed at the moment when a run begins. At records of the log alone, no script had met the early crash, even on the old release.
 
 A second writer uses the script's `window`. With another, its commits begin the count of the rate limit anew, as documented, and the script's next verdict can differ.
-The test has no full store and no store of an earlier release, which have tests of their own. It polls for its moment, so one seed does not always strike at the same step.
+One more pass finds its store full from a drawn line on, until it says so. All disturbed passes spoil each list, array and dictionary that a line has passed or been given, which found [one more fault](bugs/a-definition-kept-its-callers-dictionary.md).
+With `OLD_PYTHON` in the environment, an earlier release also finishes each script, and this one must return the same values. CI has no such release, and keeps stored examples.
+Files are not spoilt: a list that has changed is refused by design, and `test_fixed_calls.py` has those cases. The test polls for its moment, so one seed does not always strike at the same step.

@@ -1,6 +1,7 @@
 """Holds a script to what it does undisturbed, when it is run again after faults, or beside a second writer.
 
 A script is lines of Python. Each pass is a process, which prints the value or the error of each line.
+All passes but the undisturbed one also overwrite the arguments and the results of each line after it.
 """
 
 from __future__ import annotations
@@ -13,22 +14,36 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any
+
+import pytest
+import spoiling
 
 import ranvier as rv
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "0-0").split("-"))
 PATIENCE_S = 300
+# The interpreter of an earlier release, if the scripts are to meet its stores too.
+OLD_PYTHON = os.environ.get("OLD_PYTHON")
+# Runs a command in a copy of the present folder on a small disk, and keeps what it leaves there.
+ON_SMALL_DISK = [
+    *["unshare", "--map-root-user", "--mount", "sh", "-c"],
+    "mkdir disk left && mount -t tmpfs -o size=32m disk disk && cp script.py disk && cd disk"
+    ' && "$@" && cp -a . ../left',
+    "sh",
+]
 
 # It waits for its test before the line that is its argument.
 PRELUDE = """
-import hashlib, itertools, json, sys
+import hashlib, itertools, json, os, sys
 import numpy as np
 import ranvier as rv
+
+_is_spoiling = os.path.basename(os.getcwd()) not in ("calm", "old")
 
 def _plain(value):
     if isinstance(value, rv.Spikes):
@@ -36,6 +51,7 @@ def _plain(value):
     if isinstance(value, tuple):
         return [_plain(it) for it in value]
     if isinstance(value, np.ndarray):
+        _spoilable.extend([value] * _owns_results)
         return [len(value), hashlib.sha256(np.asarray(value).tobytes()).hexdigest()[:12]]
     return value if isinstance(value, int | float | str) else None
 
@@ -48,6 +64,7 @@ def _say(call, lines=itertools.count()):
     except rv.RunawayError as error:
         value = str(error).partition(", above")[0]
     print(json.dumps([value, float(_time())]), flush=True)
+    _spoil()
 """
 
 # The signal, and whether the script and its machines get it.
@@ -88,19 +105,27 @@ class Script:
     block: str = "if True:"
     # A launch with another would begin the count of the rate limit anew.
     window: float | None = None
+    # Brian's arrays are views of its variables.
+    owns_results: bool = True
+    # What stands for the lines at which earlier releases did something else.
+    for_earlier_releases: dict[str, str] = field(default_factory=dict)
 
-    def text(self) -> str:
+    def text(self, after_statement: str = "") -> str:
         calls = [f"    _say(lambda: {line})" for line in [*self.body, "None"]]
-        return "\n".join([PRELUDE, f"_time = lambda: {self.time}", *self.head, self.block, *calls, ""])
+        return "\n".join([*(it + after_statement for it in self.head), self.block, *calls, ""])
+
+    def program(self) -> str:
+        facts = f"_time, _owns_results = lambda: {self.time}, {self.owns_results}"
+        return "\n".join([spoiling.PRELUDE, PRELUDE, facts, spoiling.lending(self.text("\n_spoil()"))])
 
 
 class Pass:
     """One process of the script in a `folder`. It waits before the line `waits_at`."""
 
-    def __init__(self, folder: Path, waits_at: int = -1) -> None:
+    def __init__(self, folder: Path, waits_at: int = -1, python: Sequence[str] = (sys.executable,)) -> None:
         self._folder = folder
         with (folder / "printed").open("w") as out, (folder / "said").open("w") as said:
-            command = [sys.executable, "-B", "script.py", str(waits_at)]
+            command = [*python, "-B", "script.py", str(waits_at)]
             self.process = subprocess.Popen(
                 command, cwd=folder, stdin=subprocess.PIPE, stdout=out, stderr=said
             )
@@ -115,8 +140,18 @@ class Pass:
 
     def wait_for(self, condition: Callable[[], object] = lambda: False) -> None:
         """Returns at the latest when the script waits or has ended."""
+        self._wait_until(lambda: condition() or "waiting" in self._lines())
+
+    def go_on_until_it_says(self, *texts: str) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(b"\n")
+        self.process.stdin.flush()
+        self._wait_until(lambda: any(it in self.said() for it in texts))
+        assert self.process.poll() is None, f"the script has ended: {self.said()}"
+
+    def _wait_until(self, condition: Callable[[], object]) -> None:
         deadline = time.monotonic() + PATIENCE_S
-        while not condition() and "waiting" not in self._lines() and self.process.poll() is None:
+        while not condition() and self.process.poll() is None:
             assert time.monotonic() < deadline, self.said()
             time.sleep(0.001)
 
@@ -174,7 +209,7 @@ class Disturbing:
     """The checks of one script. What it does on an empty store is the oracle."""
 
     def __init__(self, script: Script, draw: random.Random, folder: Path) -> None:
-        print(script.text().removeprefix(PRELUDE))
+        print(script.text())
         self._script, self._draw, self._root = script, draw, folder
         self._calm = self._folder("calm")
         self._expected = self._play(self._calm)
@@ -182,6 +217,9 @@ class Disturbing:
     def check(self) -> None:
         self.with_faults()
         self.with_a_second_writer()
+        self.with_a_full_store()
+        if OLD_PYTHON:
+            self.after_an_earlier_release(OLD_PYTHON)
 
     def with_faults(self) -> None:
         """Two passes meet a fault at some record of a log. They and two more give what the oracle gave."""
@@ -232,6 +270,38 @@ class Disturbing:
             assert run.spikes(stop=committed).steps.tolist() == spikes
             self._verify(folder)
 
+    def with_a_full_store(self) -> None:
+        """The store is full from some line on, until the script says so. It gives what the oracle gave."""
+        folder, times = self._folder("full"), [it[1] for it in self._expected]
+        # A step comes after that line, so something has to be written.
+        at = self._draw.randint(0, times.index(times[-1]))
+        print(f"the store is full from line {at}")
+        with Pass(folder, at, [*ON_SMALL_DISK, sys.executable]) as script:
+            script.wait_for()
+            filler = Path(f"/proc/{script.process.pid}/cwd/filler")
+            with pytest.raises(OSError, match="No space left"):
+                filler.write_bytes(bytes(32 << 20))
+            script.go_on_until_it_says("the store is full", "waiting for room")
+            filler.unlink()
+            seen = script.finish()
+            assert script.process.returncode == 0, script.said()
+        assert_equal(seen, self._expected)
+        self._verify(folder / "left")
+
+    def after_an_earlier_release(self, python: str) -> None:
+        """A script that the release of this `python` has finished gets the same values from its store."""
+        script, folder = self._script, self._folder("old")
+        program = replace(
+            script, body=[script.for_earlier_releases.get(it, it) for it in script.body]
+        ).program()
+        # With `overwrite` it would be computed anew.
+        (folder / "script.py").write_text(program.replace("'overwrite': True", "'overwrite': False"))
+        with Pass(folder, python=[python]) as old:
+            seen, runs = old.finish(), self._runs(folder)
+            assert old.process.returncode == 0, old.said()
+        assert_equal(self._play(folder), seen)
+        assert self._runs(folder) == runs, "a script that has finished begins another run"
+
     def _meddle(self, store: Path, act: str, until: float) -> tuple[rv.Run, float, list[int]] | None:
         """Returns the run that is current afterwards, with its spikes."""
         try:
@@ -257,7 +327,7 @@ class Disturbing:
 
     def _folder(self, name: str) -> Path:
         (folder := self._root / name).mkdir()
-        (folder / "script.py").write_text(self._script.text())
+        (folder / "script.py").write_text(self._script.program())
         return folder
 
     def _play(self, folder: Path) -> list[Any]:

@@ -36,7 +36,7 @@ def of_brian(draw: random.Random) -> Script:
         )
 
     body = in_turns(draw, line, "network.run({}*ms)", "(spikes.t_[:], cells.v[:], synapses.w[:])")
-    return Script(head, body, "round(network.t / ms, 6)", "out/segment000")
+    return Script(head, body, "round(network.t / ms, 6)", "out/segment000", owns_results=False)
 
 
 @pytest.mark.parametrize("seed", seeds(range(1, 3)))

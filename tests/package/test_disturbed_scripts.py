@@ -1,6 +1,7 @@
 """Seeded scripts, options, faults and a second writer together. See `tests/disturbing.py`.
 
 `SEEDS=100-400 pytest tests/package/test_disturbed_scripts.py -n 8` tries other scripts.
+`OLD_PYTHON=PATH` adds a store that the release of that interpreter has made.
 """
 
 import random
@@ -14,6 +15,7 @@ from . import random_scripts
 from .random_scripts import READS
 
 WILD, CALM = "m.set('populations.X.params.tau', 0.5)", "m.set('populations.X.params.tau', {})"
+ENDS = "tuple(it.committed for it in stages)"
 FIRST_INPUTS = [
     "s.set_weights(s.weights(projection=1).weight[::-1], projection=1)",
     "s.scale_weights(2, projection=1)",
@@ -69,10 +71,11 @@ def of_package(draw: random.Random) -> Script:
         "s.get(A + B, 'V_m')",
         "s.weights()",
         "s.results.spikes()",
-        "tuple(it.committed for it in stages)",
+        ENDS,
     ]
     block = f"with rv.Simulation(m, 'out', **{options}) as s:"
-    return Script(head, body, "s.time", store, block, options.get("window"))
+    left_out = dict.fromkeys([WILD, ENDS], "None")
+    return Script(head, body, "s.time", store, block, options.get("window"), for_earlier_releases=left_out)
 
 
 def of_nest(draw: random.Random) -> Script:
@@ -98,9 +101,9 @@ def of_nest(draw: random.Random) -> Script:
         )
 
     reads = "(recorder.events['times'], np.array(cells.V_m))"
-    return Script(
-        head, in_turns(draw, line, "nest.Simulate({})", reads), "nest.biological_time", "out/segment000"
-    )
+    in_order = {reads: "(np.sort(recorder.events['times']), np.array(cells.V_m))"}
+    body = in_turns(draw, line, "nest.Simulate({})", reads)
+    return Script(head, body, "nest.biological_time", "out/segment000", for_earlier_releases=in_order)
 
 
 def of_pynn(draw: random.Random) -> Script:
