@@ -142,11 +142,11 @@ class Pass:
         """Returns at the latest when the script waits or has ended."""
         self._wait_until(lambda: condition() or "waiting" in self._lines())
 
-    def go_on_until_it_says(self, *texts: str) -> None:
+    def go_on_until(self, condition: Callable[[], object]) -> None:
         assert self.process.stdin
         self.process.stdin.write(b"\n")
         self.process.stdin.flush()
-        self._wait_until(lambda: any(it in self.said() for it in texts))
+        self._wait_until(condition)
         assert self.process.poll() is None, f"the script has ended: {self.said()}"
 
     def _wait_until(self, condition: Callable[[], object]) -> None:
@@ -279,9 +279,16 @@ class Disturbing:
         with Pass(folder, at, [*ON_SMALL_DISK, sys.executable]) as script:
             script.wait_for()
             filler = Path(f"/proc/{script.process.pid}/cwd/filler")
-            with pytest.raises(OSError, match="No space left"):
-                filler.write_bytes(bytes(32 << 20))
-            script.go_on_until_it_says("the store is full", "waiting for room")
+
+            def is_heard() -> bool:
+                """It also takes any room that the run has freed, as by deleting an earlier state."""
+                with pytest.raises(OSError, match="No space left"), filler.open("ab", buffering=0) as file:  # noqa: PT012
+                    while True:
+                        file.write(bytes(1 << 16))
+                return any(it in script.said() for it in ("the store is full", "waiting for room"))
+
+            is_heard()
+            script.go_on_until(is_heard)
             filler.unlink()
             seen = script.finish()
             assert script.process.returncode == 0, script.said()
