@@ -67,6 +67,6 @@ After the rules had been built from their reports, some 200 scripts found five m
 That last one showed only once the faults were also aimed at the moment when a run begins. At records of the log alone, no script had met the early crash, even on the old release.
 
 A second writer uses the script's `window`. With another, its commits begin the count of the rate limit anew, as documented, and the script's next verdict can differ.
-One more pass finds its store full from a drawn line on, until it says so. All disturbed passes spoil each list, array and dictionary that a line has passed or been given, which found [one more fault](bugs/a-definition-kept-its-callers-dictionary.md).
+One more pass finds its store full from a drawn line on, until it says so, which [one wait did not](bugs/a-script-waited-for-room-in-silence.md). All disturbed passes spoil each list, array and dictionary that a line has passed or been given, which found [one more fault](bugs/a-definition-kept-its-callers-dictionary.md).
 With `OLD_PYTHON` in the environment, an earlier release also finishes each script, and this one must return the same values. CI has no such release, and keeps stored examples.
 Files are not spoilt: a list that has changed is refused by design, and `test_fixed_calls.py` has those cases. The test polls for its moment, so one seed does not always strike at the same step.

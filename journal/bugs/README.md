@@ -181,6 +181,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A loop got the spikes of another launch](a-loop-got-the-spikes-of-another-launch.md)
 - [A new model hid that another launch had taken a script's steps](a-new-model-hid-the-steps-of-another-launch.md)
 - [The steps of a runaway could not be kept if only a retired run had them](a-runaway-in-a-retired-run-could-not-be-kept.md)
+- [A script waited for room in silence](a-script-waited-for-room-in-silence.md)
 - [After Ctrl-C, a script retired the steps of another launch](an-interrupted-script-retired-the-steps-of-another-launch.md)
 - [A read after the kept steps of a runaway raised in one pass, and answered in the next](a-read-after-a-kept-runaway-raised.md)
 - [A removed run still chose the model of the next launch](a-removed-run-chose-the-next-model.md)

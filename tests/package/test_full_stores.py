@@ -29,6 +29,14 @@ LAUNCH = """
 subprocess.run("cat /dev/zero > disk/filler", shell=True, stderr=subprocess.DEVNULL)
 print(rv.run(model, "disk/store", 20, launcher=["env"], address="127.0.0.1", progress=False).committed)
 """
+LAST_INPUTS = """
+with rv.Simulation(model, "disk/store", threads=1, progress=False) as s:
+    s.run(10)
+    E.set(V_m=-60)
+    subprocess.run("cat /dev/zero > disk/filler", shell=True, stderr=subprocess.DEVNULL)
+"""
+MOUNTING = 'mkdir disk && mount -t tmpfs -o size=4m disk disk && exec "$@"'
+ON_SMALL_DISK = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNTING, "sh", sys.executable, "-c"]
 
 
 @pytest.mark.parametrize(
@@ -37,10 +45,20 @@ print(rv.run(model, "disk/store", 20, launcher=["env"], address="127.0.0.1", pro
     ids=["stage", "new model", "launch"],
 )
 def test_it_waits_for_room(script: str) -> None:
-    mounting = 'mkdir disk && mount -t tmpfs -o size=4m disk disk && exec "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mounting, "sh", sys.executable, "-c"]
-    printed = subprocess.check_output([*command, PREAMBLE + script], text=True, timeout=300)
+    printed = subprocess.check_output([*ON_SMALL_DISK, PREAMBLE + script], text=True, timeout=300)
     assert printed.splitlines() == ["waiting for room in the store", "20.0"]
+
+
+def test_it_says_that_its_last_inputs_wait_for_room() -> None:
+    with subprocess.Popen(
+        [*ON_SMALL_DISK, PREAMBLE + LAST_INPUTS], text=True, stderr=subprocess.PIPE
+    ) as script:
+        assert script.stderr
+        said = script.stderr.readline()
+        Path(f"/proc/{script.pid}/cwd/disk/filler").unlink()
+        script.communicate(timeout=300)
+    assert "the store is full" in said
+    assert script.returncode == 0
 
 
 def test_a_machine_reads_its_model_again_after_an_error_that_may_pass(model: rv.Model) -> None:

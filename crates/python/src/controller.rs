@@ -61,7 +61,16 @@ impl Options {
         // The machines say what is wrong with one.
         let address = address.parse().ok();
         let ports = ports.map(|(first, last)| first..=last);
-        Ok(ControllerOptions { request, flags, folder: folder.into(), is_remote, address, ports, inputs })
+        Ok(ControllerOptions {
+            request,
+            flags,
+            folder: folder.into(),
+            is_remote,
+            address,
+            ports,
+            inputs,
+            warn,
+        })
     }
 }
 
@@ -286,7 +295,7 @@ impl Controller {
     }
 }
 
-/// Prints the report of a stall. It needs no GIL, since the thread that stalls may hold that.
+/// Prints the report of a stall or a wait. It needs no GIL, since the thread that stalls may hold that.
 fn warn(report: String) {
     let lines = report.lines().map(|line| line.replace(char::is_control, " ") + "\n");
     _ = std::io::stderr().write_all(format!("warning: {}", String::from_iter(lines)).as_bytes());

@@ -36,6 +36,8 @@ pub struct ControllerOptions {
     pub ports: Option<RangeInclusive<u16>>,
     /// What the parent's script has given it since its last step, which its store does not have.
     pub inputs: RunInputs,
+    /// Prints a warning of the controller's own.
+    pub warn: fn(String),
 }
 
 /// One run of a script.
@@ -68,8 +70,10 @@ pub struct CommandLine {
 impl AskedRun {
     /// With the stage of the model in this `file`, which has what the run inherits from any parent.
     pub async fn begin(options: ControllerOptions, file: &Path) -> Result<(Self, Stage), Error> {
+        let warn = options.warn;
+        let on_wait = move |why: &str| warn(format!("waiting for the store: {why}"));
         let (store, parent) =
-            (Store::open(&options.request.out)?.with_patience(|_| ()), options.request.parent()?);
+            (Store::open(&options.request.out)?.with_patience(on_wait), options.request.parent()?);
         let origin = patiently(async || options.request.fork_origin(parent.as_ref()).await).await?;
         let ModelSource { model, lists_in, .. } = read_model(&options.request, file).await?;
         let inherited = origin.as_ref().map(Origin::inputs).transpose()?;
