@@ -224,15 +224,17 @@ class Disturbing:
     def with_faults(self) -> None:
         """Two passes meet a fault at some record of a log. They and two more give what the oracle gave."""
         folder, draw = self._folder("struck"), self._draw
-        for _ in range(2):
+        for is_first in True, False:
             # A record of the run log begins a run, which has no commit for a moment.
             log, fault = draw.choice(["log", "run-log"]), draw.choice([*FAULTS, "crash", "crash"])
             most = records(self._calm, log)
-            count = records(folder, log) + draw.randint(1, draw.choice([3, most]))
+            # That number can follow the clock, and must not move the later draws.
+            count = records(folder, log) + 1 + int(draw.random() * draw.choice([min(3, most), most]))
             print(f"{fault} at record {count} of about {most} in the {log}")
             with Pass(folder, len(self._script.body)) as struck:
                 struck.wait_for(lambda: records(folder, log) >= count)  # noqa: B023
                 machines, seen = struck.strike(fault), struck.finish()
+                assert machines or not (is_first and fault == "lost machine"), "there was no machine to lose"
                 assert_equal(seen, self._expected[: len(seen)])
                 assert FAULTS[fault][1] or (struck.process.returncode, seen) == (0, self._expected), (
                     struck.said()
@@ -315,17 +317,20 @@ class Disturbing:
             run = rv.open(store)
         except rv.NoRunError:
             return None
+        if act == "extend" and until <= run.committed:
+            until = run.committed + 5
         how = ["--out", store, "--duration", until, "--threads=1"]
         how += [f"--window={self._script.window}"] if self._script.window else []
         if act == "extend":
-            command("run", store, *how)
+            done = command("run", store, *how)
         else:
             # This run begins as the script's does, and gets none of its later inputs.
             next(iter(run.models().values())).save(model := store.parent / "first.json")
-            how += [f"--seed={run.seed + (act == 'replace')}", "--overwrite"]
+            how += [f"--seed={run.seed}", "--overwrite", *["--trial=77"] * (act == "replace")]
             how += ["--from", store.parent / "parent"] if run.start else []
-            command("remove", store, "--force")
-            command("run", model, *how)
+            assert (removed := command("remove", store, "--force")).returncode == 0, removed.stderr
+            done = command("run", model, *how)
+        assert done.returncode == 0 or "above the limit" in done.stderr, done.stderr
         with contextlib.suppress(rv.NoRunError):
             run = rv.open(store)
             if run.committed > run.start:

@@ -132,12 +132,12 @@ def of_pynn(draw: random.Random) -> Script:
     )
 
 
-@pytest.mark.parametrize("seed", seeds(range(8, 13)))
+@pytest.mark.parametrize("seed", seeds(range(1, 13)))
 def test_a_script_of_the_package(seed: int, tmp_path: Path) -> None:
     Disturbing(of_package(draw := random.Random(seed)), draw, tmp_path).check()
 
 
-@pytest.mark.parametrize("seed", seeds(range(1, 2)))
+@pytest.mark.parametrize("seed", seeds(range(1, 3)))
 def test_a_script_for_nest(seed: int, tmp_path: Path) -> None:
     Disturbing(of_nest(draw := random.Random(seed)), draw, tmp_path).check()
 
