@@ -22,6 +22,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A script's own functions run untouched](a-scripts-functions-run-untouched.md)
 - [The interfaces for NEST and PyNN, and the readers, are tested on both sides of each threshold of size](both-sides-of-each-threshold.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
+- [Making work land](work-that-lands.md)
 
 ### The engine
 
