@@ -31,6 +31,11 @@ impl Store {
         Ok(outcome?)
     }
 
+    /// The room that a `heartbeat` takes.
+    pub fn heartbeat_bytes(heartbeat: &impl Serialize) -> u64 {
+        seal(heartbeat).len() as u64
+    }
+
     /// For how long this handle and its clones have been trying to write a heartbeat.
     pub fn heartbeat_delay(&self) -> Duration {
         self.seen().heartbeat_due.map_or(Duration::ZERO, |due| due.elapsed())

@@ -101,6 +101,7 @@ pub async fn take_part(
             is_tested,
             calls: PendingStoreCalls::new(),
             due_reads: VecDeque::new(),
+            refused_heartbeat_bytes: None,
         },
         hints: Hints::new(&host.hint_socket, &hint_key, &host.process),
         planning: Planning::new(&experiment.network, settings),
@@ -297,7 +298,10 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 }
                 self.protocol.handle_records(&mut log)?;
             }
-            Response::HeartbeatWritten => known.handle_heartbeat_written(calls.is_settled()),
+            Response::HeartbeatWritten(refused_bytes) => {
+                known.handle_heartbeat_written(calls.is_settled());
+                self.requests.refused_heartbeat_bytes = refused_bytes;
+            }
             Response::Listed(ids) => known.handle_listing(ids),
             Response::HeartbeatRead(id, found) => {
                 let found = found.filter(|heartbeat| !self.ranks.has_outlived(&heartbeat.process));

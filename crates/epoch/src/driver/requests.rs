@@ -31,13 +31,16 @@ pub(super) struct Requests<'a> {
     pub calls: PendingStoreCalls<'a, Response>,
     /// The machines whose heartbeats were due at the last round of decisions and have had to wait, the most overdue first.
     pub due_reads: VecDeque<u64>,
+    /// The length of the last heartbeat, if the store had room for it only without its shares.
+    pub refused_heartbeat_bytes: Option<u64>,
 }
 
 /// The result of a call on the store.
 pub(super) enum Response {
     /// The log may have grown.
     Logged,
-    HeartbeatWritten,
+    /// With the length that the store had no room for, if it has taken the heartbeat only without its shares.
+    HeartbeatWritten(Option<u64>),
     /// The ids of the machines that have a heartbeat.
     Listed(Vec<u64>),
     HeartbeatRead(u64, Option<Box<Heartbeat>>),
@@ -195,13 +198,14 @@ impl<'a> Requests<'a> {
                 match store.write_heartbeat(run, &name, &heartbeat).await {
                     // Without any heartbeat, the machine would be taken for lost.
                     Err(error) if error.is_full() && heartbeat.has_shares() => {
+                        let refused_bytes = Store::heartbeat_bytes(&heartbeat);
                         store
                             .write_heartbeat(run, &name, &heartbeat.without_shares(error.to_string()))
-                            .await?
+                            .await?;
+                        Ok(Response::HeartbeatWritten(Some(refused_bytes)))
                     }
-                    written => written?,
+                    written => written.map(|()| Response::HeartbeatWritten(None)),
                 }
-                Ok(Response::HeartbeatWritten)
             });
         }
     }
@@ -252,13 +256,20 @@ impl<'a> Requests<'a> {
         let fails = |call| calls.have_failed(Duration::ZERO, |kind| kind == call);
         let load = membership.state_to_load().filter(|_| fails(Load));
         let writes = membership.saver.unwritten().filter(|&(number, _)| fails(Write(number)));
+        // Shares that find no room in a heartbeat hold the run up as a part would.
+        let refused = self.refused_heartbeat_bytes;
         let failing = FailingTransfers {
             load: load.map(|reader| reader.next_places(batch_bytes)).unwrap_or_default(),
-            write_bytes: writes.map(|(_, part)| part.bytes()).chain(calls.failing_bytes(Gather)).max(),
-            finds_no_room: known.heartbeat.finds_no_room,
+            write_bytes: writes
+                .map(|(_, part)| part.bytes())
+                .chain(calls.failing_bytes(Gather))
+                .chain(refused)
+                .max(),
+            finds_no_room: known.heartbeat.finds_no_room || refused.is_some(),
         };
         known.note_transfers(failing, membership.is_member());
         let in_trouble = fails_self_test
+            || refused.is_some()
             || calls.trouble(intervals).is_some()
             || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, ReadHeartbeat(_)));
         // Without heartbeats nobody would hear of the result.

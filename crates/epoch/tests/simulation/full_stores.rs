@@ -3,7 +3,9 @@
 use ranvier_epoch::{Event, Interrupt, Settings};
 use tokio::time::sleep;
 
-use crate::recovery::{CLUSTER, SECOND, running, settings, sizes};
+use crate::lopsided::handicap;
+use crate::medium::Handicap;
+use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::world::scenario;
 
 #[test]
@@ -19,6 +21,22 @@ fn a_store_without_room_for_the_shares_in_heartbeats_evicts_nobody() {
             assert_eq!(sizes(world).await, [count]);
         });
     }
+}
+
+#[test]
+fn a_machine_whose_own_quota_has_no_room_for_the_shares_in_its_heartbeat_is_left_out() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(16)).await;
+        // Without commits the shares pile up, until they pass a quota that has room for each part.
+        world.medium.disk().weather.is_full_for_spikes = true;
+        handicap(world, &machines[1], Handicap::QuotaWithHeartbeats(3000));
+        sleep(20 * SECOND).await;
+        world.medium.disk().weather.is_full_for_spikes = false;
+        assert!(recovery(world).await < 40 * SECOND);
+        let next = world.epochs().await.remove(1);
+        assert_eq!(next.members.len(), 15);
+        assert!(next.members.iter().all(|it| it.process != machines[1].process));
+    });
 }
 
 #[test]

@@ -118,6 +118,8 @@ pub enum Handicap {
     LargestRead(usize),
     /// It has a quota of its own, which leaves room for so many bytes.
     Quota(usize),
+    /// The same, and its heartbeats are held to that too.
+    QuotaWithHeartbeats(usize),
     /// Its deletions of state fail, and no others.
     CannotDeleteState,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
@@ -345,7 +347,12 @@ impl Client {
     /// A write is a task of its own, since it lands even if its author has given up or died.
     async fn write(&self, key: &str, write: Write) -> Result<Creation, BackendError> {
         self.reach().await?;
+        let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
         match &write {
+            Write::Put(bytes) | Write::Create(bytes) | Write::Overwrite(bytes) if matches!(handicap, Some(Handicap::QuotaWithHeartbeats(most)) if bytes.len() > most) =>
+            {
+                return Err(BackendError::Full("the quota is exceeded".into()));
+            }
             Write::Put(bytes) | Write::Create(bytes) => {
                 self.overcome_handicap(bytes.len(), Some(Handicap::CannotWrite)).await?
             }
