@@ -8,7 +8,7 @@
 
 **Fix.** An epoch that goes on with uncommitted steps has the windows and kept states of the one before. The leader's own come into force with the first epoch that begins at a commit. The refusal is gone.
 
-**Options.** Changing to the new windows at the next commit would take another epoch, for options that the run would have ignored anyway had its leader lived.
+**Options.** Changing to the new windows at the next commit would take another epoch, for options that the run would have ignored anyway had its leader lived. Kept states [do get that epoch](a-new-leader-never-kept-its-states.md).
 
 **Test.** `a_new_leader_with_other_windows_costs_a_stop_no_step` in `crates/epoch/tests/simulation/other_launches.rs`.
 

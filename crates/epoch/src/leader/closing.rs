@@ -1,4 +1,4 @@
-//! Ending an epoch without losing a step, because a machine that it needs has been asked to stop.
+//! Ending an epoch without losing a step, because a machine that it needs has been asked to stop, or its leader is to keep other states.
 //!
 //! The ranks agree on a last window and stand still at its end. Once that is committed, the leader dismisses the
 //! machines that want to leave. So whoever is stopped a moment later has nothing left to save.
@@ -35,6 +35,7 @@ pub(super) struct Closing {
 
 impl Closing {
     /// Asks the ranks for a last window, if the `epoch` cannot go on without those who are leaving, or have left.
+    /// So it does if the epoch has an earlier leader's states to keep, since this one's come into force only at a commit.
     pub fn begin(view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) -> Option<Self> {
         let is_present = |id| view.liveness(id) < Liveness::Silent;
         let is_leaving = |id| is_present(id) && view.heartbeat(id).is_some_and(|it| it.leaving);
@@ -45,13 +46,16 @@ impl Closing {
         let others = needed().map(|member| &member.process).filter(|process| process.id != view.me.id());
         let leaving = names(others.chain([&view.me.process]).filter(|process| is_leaving(process.id)));
         let gone = names(needed().filter(|member| has_left_idle(view, member)).map(|member| &member.process));
+        let keeps_other_states = !view.settings.keep.is_empty() && view.settings.keep != epoch.keep;
         let reason = match (leaving.is_empty(), gone.is_empty()) {
             (false, _) => format!("{leaving} left"),
             (true, false) => format!("{gone} left or died"),
             (true, true) if epoch.is_paged() => "the machines cannot hold the model".into(),
+            (true, true) if keeps_other_states => "the new leader was launched to keep other states".into(),
             (true, true) => return None,
         };
-        let cut_short_at = (!epoch.is_paged()).then(|| view.now + view.settings.grace / PATIENCE_DIVISOR);
+        let is_urgent = epoch.is_paged() || keeps_other_states;
+        let cut_short_at = (!is_urgent).then(|| view.now + view.settings.grace / PATIENCE_DIVISOR);
         match cut_short_at {
             Some(_) => scheduler.close(owed(&epoch), view.now),
             None => scheduler.cut_short(owed(&epoch), view.now),

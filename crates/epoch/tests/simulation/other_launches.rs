@@ -2,6 +2,7 @@
 
 use ranvier_epoch::{Event, Settings, Standing, WindowLength};
 use ranvier_plan::Carrier;
+use ranvier_store::KeepSchedule;
 use tokio::time::sleep;
 
 use crate::lopsided::handicap;
@@ -61,6 +62,35 @@ fn a_new_leader_with_other_windows_costs_a_stop_no_step() {
             assert!(stop.committed == 0 && survivor.outcome().log.committed() >= stop.step);
             world.settle().await;
             assert_eq!(world.epochs().await.pop().unwrap().window, new.steps);
+        });
+    }
+}
+
+#[test]
+fn a_new_leader_keeps_the_states_that_only_its_launch_asks_for() {
+    for (spare, is_stopped) in [(false, false), (true, false), (false, true), (true, true)] {
+        scenario(ENDLESS, async |world| {
+            at_work(world, &in_one_window(2)).await;
+            let keep = KeepSchedule { every: Some(250), at: Vec::new() };
+            let newcomer = world.launch(&Settings { keep: keep.clone(), spare, ..in_one_window(2) });
+            sleep(15 * SECOND).await;
+            let survivor = world.machine(leader(world).await.index ^ 1);
+            survivor.set_paused(true);
+            leader(world).await.end(Fate::Killed);
+            while leader(world).await.index != newcomer.index {
+                sleep(SECOND / 50).await;
+            }
+            survivor.set_paused(false);
+            let reached = world.auditor.furthest.get();
+            assert!(world.committed() == 0 && (250..ENDLESS.until / 2).contains(&reached));
+            if is_stopped {
+                let stop = Stop::of(world, &survivor);
+                assert!(world.within(100 * SECOND, || !survivor.is_alive()).await);
+                assert!(survivor.outcome().log.committed() >= stop.step);
+            }
+            world.settle().await;
+            let history = world.history().await;
+            assert!(keep.within(reached + 50..ENDLESS.until).all(|it| history.kept_states().contains(it)));
         });
     }
 }
