@@ -6,7 +6,7 @@ use ranvier_model::{Network, Step};
 use tokio::time::Instant;
 
 use super::{Knowledge, Protocol};
-use crate::{Event, Interrupt};
+use crate::{Event, Interrupt, Member};
 
 /// A recovery that fails again and again seems to make progress each time. After so many epochs that counts no more, and
 /// after twice as many the time that it has earned is void.
@@ -120,10 +120,13 @@ impl Protocol<'_> {
     }
 
     /// A rollback does not lessen what is owed. But the run goes on without a machine that it has left out, and a script
-    /// that is gone can repeat no step.
+    /// that is gone can repeat no step. One that stands by has none, unless it hands its neurons over.
     pub(super) fn note_owed_steps(&mut self) {
         let (known, view, owed) = (&self.known, self.known.view(), &mut self.owed_steps);
-        let is_owing = known.heartbeat.leaving && !known.heartbeat.has_lost_controller;
+        let is_idle = |it: &Member| it.process.id == known.id() && it.stands_by && !it.hands_over;
+        let is_owing = known.heartbeat.leaving
+            && !known.heartbeat.has_lost_controller
+            && !view.epoch.is_some_and(|epoch| epoch.members.iter().any(is_idle));
         owed.through =
             if is_owing { view.steps_taken(view.me).map_or(0, |it| it.max(owed.through)) } else { 0 };
         owed.waiting = self.leadership.held_up.clone().or(known.heartbeat.waiting.clone());

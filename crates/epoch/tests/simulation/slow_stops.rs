@@ -102,3 +102,21 @@ fn every_machine_whose_stop_drops_steps_says_so() {
         });
     }
 }
+
+#[test]
+fn a_machine_that_stands_by_warns_of_no_steps_that_others_have_yet_to_commit() {
+    scenario(ENDLESS, async |world| {
+        let settings = Settings { plan: Default::default(), ..in_one_window(4) };
+        at_work(world, &settings).await;
+        world.launch(&settings);
+        sleep(15 * SECOND).await;
+        let last = world.epochs().await.pop().unwrap();
+        assert!(last.reached() > world.committed(), "the epoch goes on with no uncommitted steps");
+        let mut idle = last.members.iter().filter(|it| it.stands_by && !it.hands_over);
+        let idle = idle.find(|it| it.process != last.metadata.leader).unwrap();
+        let idle = world.machine(idle.process.pid as usize);
+        Stop::of(world, &idle);
+        assert!(world.within(10 * SECOND, || !idle.is_alive()).await);
+        assert!(world.committed() == 0 && !idle.has_warned(UNSAVED));
+    });
+}
