@@ -3,6 +3,7 @@
 //! Left alone, the allocator comes to keep blocks of up to 32 MiB, in a pool for each thread. Output that passes through
 //! several threads then takes several times what is ever in use, and no plan can count that.
 
+use std::path::PathBuf;
 use std::sync::Once;
 use std::time::Duration;
 use std::{env, io, thread};
@@ -15,6 +16,11 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(200);
 #[global_allocator]
 static HEAP: PagedHeap = PagedHeap::new();
 
+/// The folder that `TMPDIR` names. An empty one counts as unset.
+pub fn paging_folder() -> PathBuf {
+    Some(env::temp_dir()).filter(|folder| !folder.as_os_str().is_empty()).unwrap_or_else(|| "/tmp".into())
+}
+
 /// Chooses whether all that the process allocates from now on lies in a file below `TMPDIR`. It may then exceed the
 /// machine's memory. See journal/paging-for-a-stop.md.
 pub fn set_paging(is_paging: bool) -> io::Result<()> {
@@ -23,7 +29,7 @@ pub fn set_paging(is_paging: bool) -> io::Result<()> {
         HEAP.close();
         return Ok(());
     }
-    HEAP.open(&env::temp_dir())?;
+    HEAP.open(&paging_folder())?;
     // The kernel takes such pages back when it needs them, but a scheduler may end a job for its resident size.
     let release = || loop {
         thread::sleep(RELEASE_INTERVAL);
@@ -35,7 +41,7 @@ pub fn set_paging(is_paging: bool) -> io::Result<()> {
 
 /// Fails if [`set_paging`] would. It changes nothing for this process.
 pub fn try_paging() -> io::Result<()> {
-    PagedHeap::new().open(&env::temp_dir())
+    PagedHeap::new().open(&paging_folder())
 }
 
 /// For a process that only passes output on, as that of a machine or a relay.

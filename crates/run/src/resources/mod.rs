@@ -192,7 +192,7 @@ impl Resources {
             self.check_fit(network, &alone).or(Err(format!(
                 "cannot make a file in TMPDIR ({}): {error}. This machine cannot hold the model alone, so it needs that \
                  folder to save its steps if it is stopped after others are lost; set TMPDIR to a folder on a disk",
-                std::env::temp_dir().display()
+                host::paging_folder().display()
             )))
         })
     }

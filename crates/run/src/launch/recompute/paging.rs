@@ -1,7 +1,5 @@
 //! Computing a network that is larger than this machine's memory, by keeping it in a file that the kernel pages in and out.
 
-use std::env;
-
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use ranvier_engine::{Config, SynapseMode, footprint};
 use ranvier_model::Network;
@@ -21,7 +19,7 @@ impl Paging {
     pub fn begin(network: &Network) -> Result<Self, String> {
         let neurons = Vec::from_iter(network.populations.iter().map(|it| it.neurons.clone()));
         let needed = ROOM_OVER_FOOTPRINT * footprint(network, &neurons, &Config::default()).drawn_bytes;
-        let folder = env::temp_dir();
+        let folder = host::paging_folder();
         let place = format!("TMPDIR ({})", folder.display());
         let disk = statfs(&folder).map_err(|error| format!("{place} cannot be used: {error}"))?;
         let free = disk.blocks_available().saturating_mul(disk.block_size().unsigned_abs());
