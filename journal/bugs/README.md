@@ -112,6 +112,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A copy of a run that had only its header was no run](a-copy-of-a-run-without-records-was-no-run.md)
 - [`nest.setup` kept the options of an earlier `setup`](a-front-kept-earlier-options.md)
 - [A new leader with another `--window` dropped all steps since the last commit](a-new-leader-with-other-windows-dropped-the-work.md)
+- [A new leader never kept the states that only its launch asked for](a-new-leader-never-kept-its-states.md)
 - [A stop could not page under `ulimit -v` or `ulimit -f`, and dropped its work when paging failed](a-stop-could-not-page-under-limits.md)
 - [A stop gave up while its commits, or one large part, were on their way](a-stop-gave-up-while-its-commits-were-landing.md)
 - [A stop in a run that had slowed down gave up before a loss was dealt with, and said nothing](a-stop-in-a-slowed-run-gave-up-before-a-loss-was-found.md)
@@ -558,6 +559,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A machine that had joined by hand outlived a script with a forked child](a-guest-outlived-a-script-with-a-forked-child.md)
 - [A machine that was killed as it started ended its script](a-machine-that-was-killed-as-it-started-ended-its-script.md)
 - [A nearly full disk evicted most of 16 healthy machines](a-nearly-full-disk-evicted-healthy-machines.md)
+- [One of 16 machines that was nearly over its own quota halted the run](a-machine-over-its-quota-halted-a-large-run.md)
+- [A stopped machine that stood by warned of lost steps](a-machine-that-stood-by-warned-of-lost-steps.md)
+- [An empty `TMPDIR` got a launch refused](an-empty-tmpdir-got-a-launch-refused.md)
 - [After `ResetKernel`, moving the last network's folder made every later network fail](a-reset-left-its-run-open.md)
 - [A rank crashed when its next network recorded less](a-spike-probe-outlived-its-network.md)
 - [A stray `connect` blocked a live simulation for good](a-stray-connect-blocked-a-simulation.md)
