@@ -10,6 +10,6 @@
 
 **Options.** A time limit on the leader's excuse would again evict healthy machines from a disk that is full for all.
 
-**Test.** `a_machine_whose_own_quota_has_no_room_for_the_shares_in_its_heartbeat_is_left_out` in `crates/epoch/tests/simulation/full_stores.rs`. The simulation's quota had spared heartbeats, so no earlier test could find this.
+**Test.** `a_machine_whose_own_quota_has_no_room_for_the_shares_in_its_heartbeat_is_left_out` in `crates/epoch/tests/simulation/full_stores.rs`. The simulation's quota had spared heartbeats, so no earlier test could find this. A first draft, in which the shares piled up while the store was full for all spikes, passed without the fix too.
 
 **Cost.** Self-tests of the size of a heartbeat, while there is no room for it.

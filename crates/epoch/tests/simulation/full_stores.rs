@@ -1,11 +1,11 @@
 //! A store that is nearly full, on both sides of the size from which heartbeats enclose the output. All times are simulated.
 
-use ranvier_epoch::{Event, Interrupt, Settings};
+use ranvier_epoch::{Event, Interrupt, Settings, WindowLength};
 use tokio::time::sleep;
 
 use crate::lopsided::handicap;
 use crate::medium::Handicap;
-use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
+use crate::recovery::{CLUSTER, SECOND, next_epoch, running, settings, sizes};
 use crate::world::scenario;
 
 #[test]
@@ -26,13 +26,11 @@ fn a_store_without_room_for_the_shares_in_heartbeats_evicts_nobody() {
 #[test]
 fn a_machine_whose_own_quota_has_no_room_for_the_shares_in_its_heartbeat_is_left_out() {
     scenario(CLUSTER, async |world| {
-        let machines = running(world, &settings(16)).await;
-        // Without commits the shares pile up, until they pass a quota that has room for each part.
-        world.medium.disk().weather.is_full_for_spikes = true;
-        handicap(world, &machines[1], Handicap::QuotaWithHeartbeats(3000));
-        sleep(20 * SECOND).await;
-        world.medium.disk().weather.is_full_for_spikes = false;
-        assert!(recovery(world).await < 40 * SECOND);
+        // The next window takes 50 s. The quota has room for its state, and for a heartbeat without its output.
+        let machines = running(world, &Settings { window: WindowLength::fixed(1000), ..settings(16) }).await;
+        handicap(world, &machines[1], Handicap::QuotaWithHeartbeats(1750));
+        assert!(next_epoch(world).await < 90 * SECOND);
+        world.pass(world.committed()).await;
         let next = world.epochs().await.remove(1);
         assert_eq!(next.members.len(), 15);
         assert!(next.members.iter().all(|it| it.process != machines[1].process));
