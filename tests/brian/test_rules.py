@@ -1,14 +1,16 @@
 """A rule and a list differ only in the synapses that they draw."""
 
 import gc
+from importlib import import_module
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 
 from ranvier.brian2 import NotSupportedError
 
-from .comparing import assert_as_in_brian, outcome_of, run_script
+from .comparing import arrays_of, assert_as_in_brian, outcome_of, run_script
 
 CELLS = """
 G = NeuronGroup(210, "dv/dt = (1.1 + i/9 - v)/(9*ms) : 1\\nx : 1", threshold="v > 1", reset="v = 0", name="G")
@@ -92,3 +94,33 @@ def test_drawn_delays_are_not_held_to_a_step(string: str, mean: float, deviation
     text = f"{CELLS}\nS = Synapses(G, G, on_pre='x += 1'); S.connect(); S.delay = {string!r}"
     delays_ms = run_script(text)["S"].delay_[:] * 1e3
     assert (delays_ms.mean(), delays_ms.std()) == pytest.approx((mean, deviation), rel=0.02)
+
+
+@pytest.mark.parametrize("call", ["run(3*ms)", "S.w[:]"])
+@pytest.mark.parametrize("moment", ["_rules.order_by", "_plastic._weights", "_in_flight.checksum_of_pairs"])
+def test_ctrl_c_while_a_rule_is_listed_keeps_what_it_has_learnt(
+    monkeypatch: pytest.MonkeyPatch, call: str, moment: str
+) -> None:
+    first = """
+G = NeuronGroup(150, "x : 1", threshold="timestep(t, dt) % 7 == i % 7")
+S = Synapses(G, G, "w : 1", on_pre="x += w; w += 0.25", delay=ms); S.connect(); S.w = 1
+run(3*ms)
+"""
+    expected = outcome_of(f"{first}run(3*ms)", "runtime")
+    module, name = moment.split(".")
+    plain = getattr(import_module(f"ranvier.brian2.{module}"), name)
+    presses: list[BaseException] = []
+
+    def interrupted(*arguments: Any) -> Any:
+        if presses:
+            raise presses.pop()
+        return plain(*arguments)
+
+    monkeypatch.setattr(f"ranvier.brian2.{moment}", interrupted)
+    variables = run_script(first)
+    presses.append(KeyboardInterrupt())
+    with pytest.raises(KeyboardInterrupt):
+        exec(call, variables)
+    exec("run(3*ms)", variables)
+    for key, values in arrays_of(variables).items():
+        np.testing.assert_array_equal(values, expected[key], key)

@@ -134,6 +134,38 @@ run(1*ms)"""
     assert stores_in(tmp_path) == ["segment000", "segment001"]
 
 
+@pytest.mark.parametrize(
+    "moment",
+    [
+        "ranvier.brian2._translation.Translation._fill_model",
+        "ranvier._fronts.segments.begin",
+        "ranvier.brian2._state.State.__init__",
+        "ranvier.brian2._segment.Segment.commit",
+        "ranvier.brian2._state.State.take_all",
+    ],
+)
+def test_a_run_resumes_after_ctrl_c_at_its_very_start_or_end(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, moment: str
+) -> None:
+    def interrupted(*_: Any) -> None:
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    text = f"""{NETWORK}
+del W; N = PoissonInput(G, "v", 5, 100*Hz, 0.1)
+try:
+    run(9*ms)
+except KeyboardInterrupt:
+    assert (defaultclock.t_, M.num_spikes) == (0, 0)
+    seen = [1]
+    run(9*ms)
+run(1*ms)"""
+    calm = outcome_of(text)
+    monkeypatch.setattr(moment, interrupted)
+    assert_same(outcome_of(text, out=tmp_path), calm | {"seen[0]": np.array(1.0)})
+    assert stores_in(tmp_path) == ["segment000", "segment001"]
+
+
 def test_a_script_that_ctrl_c_has_stopped_can_be_run_again(tmp_path: Path) -> None:
     def outcome(signals: list[Any], **options: Any) -> dict[str, Any]:
         return outcome_of(

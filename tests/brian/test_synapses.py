@@ -168,6 +168,7 @@ S.{learning}.active = False; run(6*ms); S.{learning}.active = True; run(4*ms)"""
         "y = y*(1 - w) + w",
         "k = 2*w; y = clip(y + w, 0, 500*k); g += 0.3*w",
         "y += w - p*g_post + w*p",
+        "y += w*(p - v_post)*(1 - p*v_post)",
         "g += 1e-21*large*w*(1 + v)",
     ],
 )
@@ -179,7 +180,10 @@ S.w, S.p, S.is_on = "0.01*rand()", "rand()", "rand() < 0.5"
 run(9*ms)""")
 
 
-@pytest.mark.parametrize(("code", "variance"), [("w*(rand() < p)", 0.16 * 4), ("w*p + p*randn()", 0.34)])
+@pytest.mark.parametrize(
+    ("code", "variance"),
+    [("w*(rand() < p)", 0.16 * 4), ("w*(rand() > 1 - p)", 0.16 * 4), ("w*p + p*randn()", 0.34)],
+)
 def test_each_static_synapse_may_have_its_own_chance_or_noise(code: str, variance: float) -> None:
     ours = outcome_of(f"""
         P, G = NeuronGroup(40, "", threshold="True"), NeuronGroup(400, "v : 1")
@@ -200,3 +204,57 @@ S = Synapses(G, G, '''w : 1
     ltp = 0.01*p*(1 - w) : 1
     room = 0.2 - w : 1''', on_pre="g += w; p += 1", on_post={on_post!r}{delay}){WIRED}
 run(12*ms)""")
+
+
+ALIASES = """
+P = SpikeGeneratorGroup(3, [0, 1, 2], [1, 1, 1]*ms, period=2*ms)
+G = NeuronGroup(2, "x : 1\\ny : 1\\ns = 2*x : 1")
+S = Synapses(P, G, "u : 1\\nr : 1\\nreleased = u*r : 1\\ndrive = 1 - x_post : 1", on_pre={!r})
+S.connect(); S.r = "1 + i"
+"""
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "u += 0.2*(1 - u); x += released; y += 0.1*(1 - y)",
+        "u += 0.2*(1 - u); x += released; y = clip(y + 0.1, 0, 1)",
+        "u += 0.2*(1 - u); x += released; y += 0.1",
+        "x += 0.1*(1 - x); y += drive",
+        "x += 0.1*r*(1 - x); y += s; x *= 0.5; y += s*x",
+        "x += 0.1*(1 - x); y += x_post",
+    ],
+)
+def test_a_pathway_that_changes_a_neuron_loads_its_names_when_brian_does(code: str) -> None:
+    assert_as_in_brian(ALIASES.format(code) + "run(4*ms)")
+
+
+@pytest.mark.parametrize("part", ["G", "G[:1]", "G[1:]"])
+def test_a_subgroups_subexpression_has_the_values_from_before_its_statements(part: str) -> None:
+    assert_as_in_brian(f"""
+        G = NeuronGroup(2, "x : 1\\ny : 1\\ns = 2*x : 1")
+        part = {part}; part.run_regularly("x += 1; y += s", dt=ms)
+        run(4*ms)""")
+
+
+def test_a_pathway_of_which_brian_would_lose_a_change_is_refused() -> None:
+    with pytest.raises(NotSupportedError, match=r"^script.py:4: .*both x and x_post"):
+        run_script(ALIASES.format("x += 0.1*(1 - x); x_post += 1") + "run(4*ms)")
+
+
+@pytest.mark.parametrize("when", ["thresholds", "end"])
+@pytest.mark.parametrize(
+    "between",
+    [
+        "P.set_spikes([0], [9]*ms)",
+        "P.set_spikes([0, 1, 2], [1.01, 1.02, 1.03]*ms); run(0.3*ms)",
+        "store(); run(3*ms); restore(); P.set_spikes([0], [9]*ms)",
+    ],
+)
+def test_a_generators_spikes_on_their_way_keep_their_order_after_set_spikes(between: str, when: str) -> None:
+    assert_as_in_brian(f"""
+        P = SpikeGeneratorGroup(3, [2, 1, 0], [1.01, 1.02, 1.03]*ms, when={when!r})
+        G = NeuronGroup(1, "v : 1\\nwinner : 1")
+        S = Synapses(P, G, "w : 1", on_pre="v = 0.5*v + w", delay=2*ms); S.connect(); S.w = "1 + i"
+        T = Synapses(P, G, on_pre="winner = i + 1", delay=1.5*ms); T.connect()
+        run(2*ms); {between}; run(3*ms)""")

@@ -115,7 +115,7 @@ class Code:
                 cases = (statement.boolean_simplified_expressions or {}).values()
                 needed = needed.union(*map(get_identifiers, (statement.expr, *cases)))
         part = copy.copy(self)
-        for name in "written", "read", "used", "draws", "needs_numpy":
+        for name in "written", "read", "used", "draws", "needs_numpy", "loads_for_each_statement":
             vars(part).pop(name, None)
         part.statements = kept
         return part
@@ -133,11 +133,25 @@ class Code:
     def is_loaded_once(self, name: str) -> bool:
         """Tell whether a name keeps the value from before the statements, even if they change its array.
 
-        Within a subexpression of a pathway, an array has a name of its own, which Brian loads once. Only if
-        the pathway changes a neuron does Brian with NumPy load it for each statement.
+        Within a subexpression of a pathway or a subgroup, an array has a name of its own. So has `v_post`
+        beside `v`.
         """
-        is_own = self.template == "synapses" and all(self.indices[it] == OWN for it in self.written)
-        return is_own and name not in self.written
+        return name not in self.written and not self.loads_for_each_statement
+
+    @cached_property
+    def loads_for_each_statement(self) -> bool:
+        """Whether Brian with NumPy does. Otherwise all of Brian's modes load each name once.
+
+        It does in a pathway that changes a neuron, unless its `vectorise_code` falls back on a loop.
+        """
+        of_neurons = {it for it in self.written if self.indices[it] in (SOURCE, TARGET)}
+        seen: set[str] = set()
+        for statement in self.statements:
+            seen |= get_identifiers(statement.expr)
+            has_ufunc = statement.op in ("=", "+=", "-=", "*=", "/=")
+            if statement.var in of_neurons and (statement.var in seen or not has_ufunc):
+                return False
+        return bool(of_neurons)
 
     def is_linked(self, name: str, group: Any, end: str = OWN) -> bool:
         """Tell whether an array is other than each neuron's own, for a group that is indexed by `end`."""

@@ -332,9 +332,11 @@ class RanvierDevice(RuntimeDevice):
     def _bring_up_to_date(self, array: Any) -> None:
         on_access = self.on_access
         if (rule := self._rules.get(array)) and not rule.is_listed:
-            self.on_access = None
-            fill(rule)
-            self.on_access = on_access
+            try:
+                self.on_access = None
+                fill(rule)
+            finally:
+                self.on_access = on_access
         if on_access:
             on_access(array)
 

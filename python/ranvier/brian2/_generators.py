@@ -21,6 +21,7 @@ class Generator:
     Attributes:
         changed_arrays: Those that its code changes.
         arrays: Those, and the ones that it reads.
+        earlier_orders: The `order` of each of its pathways' queues when the segment began.
     """
 
     def __init__(self, group: Any, population: Population, timeline: Timeline) -> None:
@@ -45,6 +46,7 @@ class Generator:
         self._ticks, self._neurons = ticks[is_due], neurons[is_due]
         population.given_spikes.append((timeline.index(self._ticks * self._period, phase), self._neurons))
         population.generator = self
+        self.earlier_orders: list[Indices] = []
 
     def order_of(self, steps: Indices, neurons: Indices) -> Indices:
         """Return the order of some of its spikes in Brian, which has those of one step by their times."""
@@ -78,19 +80,28 @@ class Generator:
         is_involved = np.isin(senders, neurons[np.isin(indices, indices[rounds > 0])])
         return bool(np.bincount(receivers[is_involved], minlength=1).max() > 1)
 
+    def recent(self, step: int, longest_delay: int) -> Indices:
+        """Return the age and the neuron of each spike that may be on its way at a step, in Brian's order."""
+        indices, neurons, _ = self._spikes_in_order
+        ages = step - self._steps_of(indices)
+        # The schedule may have the generator on either side of the pathways.
+        is_recent = (ages >= -1) & (ages <= longest_delay + 1)
+        return np.column_stack([ages[is_recent], neurons[is_recent]])
+
+    def _steps_of(self, indices: Indices) -> Indices:
+        schedule = self._timeline.schedule
+        return np.asarray((indices - self._timeline.index(0, schedule.fire_phase)) // schedule.stride)
+
     @cached_property
     def _spikes_in_order(self) -> tuple[Indices, Indices, Indices]:
         """The engine's step and the neuron of each, and how often the neurons have descended in that step."""
-        timeline, size = self._timeline, len(self._group)
         indices, neurons = self._population.all_given_spikes()
-        # Those that are repeated from an earlier run come after its own, and are looked up in Brian's list.
-        ticks = (indices - timeline.index(0, timeline.schedule.fire_phase)) // timeline.schedule.stride
-        cycle, own = int(self._array("_period_bins")[0]), len(self._ticks)
-        ticks = ticks // self._period % cycle if cycle else ticks // self._period
-        listed = self._array("_timebins").astype(np.int64) * size + self._array("neuron_index")
-        earlier = (ticks * size + neurons)[own:]
-        places = {int(listed[it]): it for it in np.flatnonzero(np.isin(listed, earlier))}
-        ranks = np.append(np.arange(own), [places.get(it, 0) for it in earlier.tolist()])
+        # Those that are repeated from an earlier run come after its own. Its list may no longer have them.
+        own, first = len(self._ticks), self._timeline.first(self._timeline.schedule.delivery_phase)
+        earlier = zip((first - self._steps_of(indices[own:])).tolist(), neurons[own:].tolist(), strict=True)
+        rows = (row for it in self.earlier_orders for row in it.tolist())
+        places = {(age, neuron): place for place, (age, neuron) in enumerate(rows)}
+        ranks = np.append(np.arange(own), [places.get(it, 0) for it in earlier])
         order = np.lexsort((ranks, indices))
         return indices[order], neurons[order], descents_within(indices[order], neurons[order])
 

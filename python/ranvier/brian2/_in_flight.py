@@ -28,6 +28,7 @@ class Queue:
 
     Attributes:
         spikes: A row for each spike, with its age in steps and its neuron, in ascending order.
+        order: If a generator fired them, such rows for all its spikes of those steps, in Brian's order.
         fingerprint: That of the pathway's wiring when they were fired.
     """
 
@@ -35,6 +36,7 @@ class Queue:
         # Brian keys its caches by this.
         self._state_tuple = start, stop
         self.spikes: NDArray[np.int64] = np.empty((0, 2), np.int64)
+        self.order: Any = self.spikes
         self.fingerprint: Any = None
 
     def among(self, spikes: NDArray[np.int64], longest_delay: int) -> NDArray[np.int64]:
@@ -44,11 +46,12 @@ class Queue:
         return np.unique(spikes[(ages <= longest_delay) & (neurons >= start) & (neurons < stop)], axis=0)
 
     def _full_state(self) -> dict[str, Any]:
-        return {"spikes": self.spikes, "fingerprint": self.fingerprint}
+        return {"spikes": self.spikes, "order": self.order, "fingerprint": self.fingerprint}
 
     def _restore_from_full_state(self, state: Any) -> None:
         if isinstance(state, dict):
             self.spikes, self.fingerprint = state["spikes"], state["fingerprint"]
+            self.order = state.get("order", self.spikes)
         elif state is None or not any(len(it) for it in state[1]):
             self.spikes = self.spikes[:0]
         else:
@@ -73,14 +76,23 @@ def fingerprint(pathway: Any, rule: Rule | None, step_s: float) -> tuple[float, 
 
 
 def fill(rule: Rule) -> None:
-    """List the synapses of a rule, which the spikes on their way must not take for a change."""
+    """List the synapses of a rule, which the spikes on their way must not take for a change.
+
+    After an exception, such as Ctrl-C, the rule still has all its values, and the next use lists it anew.
+    """
     waiting = (it for it in rule.pathways if it.queue and it.queue.fingerprint)
-    unchanged = [
-        it for it in waiting if it.queue.fingerprint == fingerprint(it, rule, it.queue.fingerprint[0])
-    ]
-    rule.fill()
-    for pathway in unchanged:
-        pathway.queue.fingerprint = fingerprint(pathway, rule, pathway.queue.fingerprint[0])
+    prints = ((it, it.queue.fingerprint) for it in waiting)
+    unchanged = [(it, before) for it, before in prints if before == fingerprint(it, rule, before[0])]
+    try:
+        rule.fill()
+        for pathway, before in unchanged:
+            pathway.queue.fingerprint = fingerprint(pathway, rule, before[0])
+    except BaseException:
+        rule.is_listed = False
+        for pathway, before in unchanged:
+            pathway.queue.fingerprint = before
+        raise
+    rule.learnt.clear()
 
 
 def spikes_to_repeat(

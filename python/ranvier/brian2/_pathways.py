@@ -18,6 +18,10 @@ def parts_of(pathway: Any, written: set[Any]) -> tuple[dict[str, Code], Code | N
     code, synapses = pathway.codeobj, pathway.synapses
     places = [place for place, it in enumerate(code.statements) if code.is_array(it.var)]
     ends = {place: _end_of(pathway, code.statements[place].var) for place in places}
+    for name, alias in permutations([] if code.loads_for_each_statement else code.written, 2):
+        if code.variables[name] is code.variables[alias] and code.indices[name] == code.indices[alias]:
+            problem = f"it sets both {name} and {alias}, and Brian would keep only one of the changes"
+            raise refusal(synapses, problem, "use one of those names throughout")
     alone = {place: code.only([place]) for place in places}
 
     def is_local(place: int) -> bool:

@@ -141,7 +141,11 @@ class Rule:
         _connecting.connect(model, source, target, pairs.rule, keys, own=own)
 
     def fill(self) -> None:
-        """Fill Brian's arrays with the synapses that the ranks draw, in the order that Brian would give."""
+        """Fill Brian's arrays with the synapses that the ranks draw, in the order that Brian would give.
+
+        Call it through `_in_flight.fill`, which takes it back after an exception.
+        """
+        # The device would otherwise begin again for each array that is set here.
         self.is_listed = True
         drawn, (source, target) = self._drawn(), self._ends
         sources, targets = (
@@ -171,7 +175,6 @@ class Rule:
         rows = order_by(targets[order], sources[order]) if self.learnt else None
         for array, read in self.learnt.items():
             array.get_value()[rows] = read()
-        self.learnt.clear()
 
     def _values_from(self, distribution: Distribution, *, is_delay: bool) -> NDArray[np.float64]:
         if not is_delay:

@@ -107,6 +107,7 @@ class NetworkRun:
         self._position, self._began = Position(self._first, 0), time.monotonic()
         self._shown_step, self._seedings = self._first, NUMBERS.seedings
         self._tell(0.0)
+        self._first_random_state, self._stores_before = self._host.get_random_state(), self._host.stores.given
         try:
             with self._stopping_at_ctrl_c():
                 is_stopped = self._take_steps()
@@ -115,7 +116,8 @@ class NetworkRun:
             self._settle()
             raise
         finally:
-            if self._is_interrupted and self._position.step < self._end:
+            has_begun = self._position.step > self._first or self._host.stores.given > self._stores_before
+            if self._is_interrupted and has_begun and self._position.step < self._end:
                 self._host.stores.note_interruption(1e3 * self._position.step * schedule.dt)
         self._show_time(self._position.step)
         network.t_ = min(it.t_ for it in network._clocks) if is_stopped else float(end_time)
@@ -245,11 +247,13 @@ class NetworkRun:
                 # Ctrl-C may have come before the segment heard of the position.
                 self._segment.go_to(self._position, is_lazy=True)
                 self._finish_segment()
-            elif self._segment:
+            else:
                 self._undo_segment()
-                if self._is_interrupted and not self._schedule.scripted:
+                # Ctrl-C may also have come while the segment was begun or finished.
+                is_undone = self._position.step == self._first and not self._schedule.scripted
+                if self._is_interrupted and is_undone:
                     self._host.set_random_state(self._first_random_state)
-                    self._host.stores.note_undoing()
+                    self._host.stores.note_undoing(self._stores_before)
         finally:
             self._show_time(self._shown_step)
 

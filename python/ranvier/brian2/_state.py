@@ -80,6 +80,7 @@ class State:
         # What `undo` brings back.
         self._first_values: dict[Any, Any] = {}
         self._first_spikes = {it: it.queue.spikes for it, _ in translation.pathways}
+        self._first_orders = {it: it.queue.order for it, _ in translation.pathways}
         for array in (array for it in translation.generators for array in it.changed_arrays):
             self._note_first_values(array)
         is_paused = bool(translation.timeline.schedule.scripted)
@@ -158,6 +159,8 @@ class State:
         end = timeline.reached(engine.taken, phase)
         for pathway, wiring in self._translation.pathways:
             group = self._translation.populations[firing_group(pathway).name]
+            if group.generator:
+                pathway.queue.order = group.generator.recent(next_delivery, wiring.longest_delay(pathway))
             if group.keeps_spikes:
                 # Earlier spikes of the group may have been repeated only for another pathway.
                 longest, queue = wiring.longest_delay(pathway), pathway.queue
@@ -178,7 +181,7 @@ class State:
         for recorder in self._translation.recorders:
             recorder.undo()
         for pathway, spikes in self._first_spikes.items():
-            pathway.queue.spikes = spikes
+            pathway.queue.spikes, pathway.queue.order = spikes, self._first_orders[pathway]
 
     def _note_first_values(self, array: Any) -> None:
         if array not in self._first_values:

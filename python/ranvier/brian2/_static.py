@@ -6,6 +6,7 @@ import ast
 import contextlib
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -57,6 +58,9 @@ class _Projection(NamedTuple):
 
 _Way = Callable[[], list[_Projection] | None]
 """Translates a pathway, unless it cannot."""
+
+_Terms = Iterator[tuple[ast.expr, bool]]
+"""Those of a sum, each with whether it is subtracted."""
 
 
 class StaticPathway:
@@ -151,12 +155,16 @@ class StaticPathway:
                 self._layer = layer
                 projections += [it._replace(rows=layer) for it in self._whole()]
             return projections
-        # This comes last, since it rounds after each term.
-        if (projections := self._tried(partial(self._as_additions, by_term=True))) is None:
-            problem = "several values differ between synapses, but are not just factors of what they add"
-            fix = f"write it as in g_post += w*(...), or give a neuron up to {_MOST_LAYERS} with one delay"
-            raise refusal(self._wiring.synapses, problem, fix)
-        return projections
+        # These come last, since they round after each term. Multiplying out would repeat a draw.
+        for terms_of in [_terms] if self._code.draws else [_terms, _multiplied_out]:
+            if (projections := self._tried(partial(self._as_additions, terms_of))) is not None:
+                return projections
+        problem = "several values differ between synapses, but are not just factors of what they add"
+        fix = (
+            "keep them out of temporaries and functions, as in g_post += w*(rand() < p), or give a neuron "
+            f"up to {_MOST_LAYERS} synapses with one delay"
+        )
+        raise refusal(self._wiring.synapses, problem, fix)
 
     def _tried(self, way: _Way) -> list[_Projection] | None:
         with contextlib.suppress(_DiffersError):
@@ -211,7 +219,7 @@ class StaticPathway:
             return []
         return [rows[layers == it] for it in range(layers.max() + 1)]
 
-    def _as_additions(self, *, by_term: bool = False) -> list[_Projection] | None:
+    def _as_additions(self, terms_of: Callable[[ast.expr], _Terms] | None = None) -> list[_Projection] | None:
         """Return a projection for each statement or for each of its terms, if they only add."""
         self._begin(knows_parts=False)
         additions = []
@@ -223,7 +231,7 @@ class StaticPathway:
             if statement.op not in ("+=", "-="):
                 return None
             tree, is_float = parse(statement.expr), np.dtype(statement.dtype).kind == "f"
-            for term, is_negative in _terms(tree) if by_term and is_float else [(tree, False)]:
+            for term, is_negative in terms_of(tree) if terms_of and is_float else [(tree, False)]:
                 weights, factor, chance = self._split(ast.unparse(term))
                 is_summed = isinstance(weights, Distribution)
                 if factor.reads & self._changed or (is_summed and (factor.draws or not is_float)):
@@ -253,6 +261,10 @@ class StaticPathway:
         """
         self._begin(knows_parts=self._layer is None, by_name=by_name)
         statements = []
+        for name in self._read_after_change():
+            old = self._read(name)
+            self._loaded[name] = self._population.program.scratch()._replace(is_whole=old.is_whole)
+            statements.append((self._loaded[name], old))
         for statement in self._code.statements:
             if self._code.is_array(name := statement.var):
                 old, new = self._read(name), self._translator.assigned_by(statement)
@@ -266,6 +278,16 @@ class StaticPathway:
         receptor = self._receptors.in_order(statements, has_weights=has_weights)
         return [_Projection(receptor, self._weights if has_weights else 1)]
 
+    def _read_after_change(self) -> list[str]:
+        """Return the names that Brian loads once, and uses after another name has changed their array."""
+        code, changed, names = self._code, set(), set()
+        for statement in code.statements:
+            read = filter(code.is_array, get_identifiers(statement.expr))
+            names |= {it for it in read if (code.variables[it], code.indices[it]) in changed}
+            if code.is_array(statement.var):
+                changed.add((code.variables[statement.var], code.indices[statement.var]))
+        return sorted(filter(self._pathway.runner.codeobj.is_loaded_once, names))
+
     def _begin(self, *, knows_parts: bool, by_name: bool = False) -> None:
         """Start a pass over the statements. If it `knows_parts` of expressions, one of those may differ."""
         self._translator = Translator(
@@ -273,6 +295,8 @@ class StaticPathway:
         )
         self._translator.known = self._known_part if knows_parts else None
         self._by_name = by_name
+        # The copies of values from before the spike.
+        self._loaded: dict[str, Term] = {}
         self._weights: NDArray[np.float64] | None = None
         # The numbers that are known before the run: one for all synapses, or one for each.
         self._known = constants_of(self._code)
@@ -335,12 +359,14 @@ class StaticPathway:
         )
 
     def _chance_of(self, node: ast.expr) -> Any:
-        """Return the p of `rand() < p`, if that is known before the run."""
+        """Return the chance of `rand() < p` or `rand() > p`, if that is known before the run."""
         match node:
             case ast.Call(ast.Name("int"), [inner]):
                 return self._chance_of(inner)
             case ast.Compare(ast.Call(ast.Name("rand"), []), [ast.Lt() | ast.LtE()], [bound]):
                 return self._evaluated(ast.unparse(bound))
+            case ast.Compare(ast.Call(ast.Name("rand"), []), [ast.Gt() | ast.GtE()], [bound]):
+                return self._evaluated(f"1 - ({ast.unparse(bound)})")
         return None
 
     def _evaluated(self, expression: str) -> Any:
@@ -367,6 +393,8 @@ class StaticPathway:
                     known[name] = evaluate(definition, code.variables, known, self._wiring.synapses)
 
     def _read(self, name: str) -> Term:
+        if name in self._loaded:
+            return self._loaded[name]
         if name in self._known:
             if not np.ndim(values := self._known[name]):
                 return number(values)
@@ -449,7 +477,7 @@ def _is_list(values: Any) -> bool:
     return isinstance(values, np.ndarray) and values.ndim > 0
 
 
-def _terms(node: ast.expr, *, is_negative: bool = False) -> Iterator[tuple[ast.expr, bool]]:
+def _terms(node: ast.expr, *, is_negative: bool = False) -> _Terms:
     """Yield the terms of a sum or a difference, each with whether it is subtracted."""
     match node:
         case ast.BinOp(left, ast.Add() | ast.Sub() as operator, right):
@@ -457,6 +485,18 @@ def _terms(node: ast.expr, *, is_negative: bool = False) -> Iterator[tuple[ast.e
             yield from _terms(right, is_negative=is_negative != isinstance(operator, ast.Sub))
         case _:
             yield node, is_negative
+
+
+def _multiplied_out(node: ast.expr) -> _Terms:
+    """The same, with no sum left among the factors of a term."""
+    for term, is_negative in _terms(node):
+        match term:
+            case ast.BinOp(left, ast.Mult() | ast.Div() as operator, right):
+                rights = _multiplied_out(right) if isinstance(operator, ast.Mult) else [(right, False)]
+                for (one, minus), (other, its_minus) in product(_multiplied_out(left), rights):
+                    yield ast.BinOp(one, operator, other), is_negative ^ minus ^ its_minus
+            case _:
+                yield term, is_negative
 
 
 def _factors(node: ast.expr, *, is_divisor: bool = False) -> Iterator[tuple[ast.expr, bool]]:

@@ -20,9 +20,13 @@ class Stores:
 
     The main process counts its segments. A pool hands out its tasks in no fixed order, so the store of a
     worker is named after what it simulates.
+
+    Attributes:
+        given: How many simulations have asked for one.
     """
 
     def __init__(self) -> None:
+        self.given = 0
         # By the folder.
         self._counts, self._suffixes = Counter[str](), dict[str, str]()
         self._folder: str | None = None
@@ -42,6 +46,7 @@ class Stores:
         self._folder = folder = _command.location(out).rstrip("/") if out else None
         run = folder, model._tree, options["trial"]
         is_resumed, self._is_undone = self._is_undone and to_json(run) == to_json(self._last_run), False
+        self.given += 1
         if folder and is_resumed:
             self._suffixes[folder] = self._last_suffix
             return self._last
@@ -73,9 +78,12 @@ class Stores:
         if self._folder:
             self._suffixes[self._folder] = f"-from-{time_ms:.12g}ms"
 
-    def note_undoing(self) -> None:
-        """Give the last store out again if the script repeats that run, as a notebook's cell may."""
-        self._is_undone = True
+    def note_undoing(self, given_before: int) -> None:
+        """Give a run's store out again if the script repeats that run, as a notebook's cell may.
+
+        The run got none if no more are `given` than before it.
+        """
+        self._is_undone |= self.given > given_before
 
     def refusal(self) -> DifferentRunError:
         """Return the error for a store with another run. The engine's would quote the translation."""

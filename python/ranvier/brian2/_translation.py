@@ -118,6 +118,9 @@ class Translation:
         self._add_synapses()
         for task in schedule.in_engines_order(*Kind):
             self._add_task(task)
+        for pathway, _ in self.pathways:
+            if (group := self.populations.get(firing_group(pathway).name)) and group.generator:
+                group.generator.earlier_orders.append(pathway.queue.order)
         self.synapse_recorders: list[SynapseRecorder] = []
         for task in self._synapse_monitors:
             # A model needs a population, even if nothing else is active.
