@@ -415,7 +415,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The Brian device knew a variable of a synapse by its name](brian-a-variable-by-its-name.md)
 - [`device.activate()` dropped `--out`](brian-activate-dropped-options.md)
 - [A subtraction in a Brian reset came before the spikes that Brian adds first](brian-additions-changed-places.md)
+- [After Ctrl-C at the very start or end of a Brian run, it began anew with other noise](brian-ctrl-c-at-the-ends-of-a-run.md)
 - [After Ctrl-C, the same Brian script was refused](brian-ctrl-c-spoilt-the-store.md)
+- [Ctrl-C while a rule was listed wiped out what its synapses had learnt](brian-ctrl-c-wiped-out-what-was-learnt.md)
 - [Drawn delays kept the grid of the `dt` at which they were first read](brian-drawn-delays-on-a-grid.md)
 - [Brian's very large, very small and unrecorded values](brian-extreme-values.md)
 - [One seed gave a Brian script other noise, where Brian repeats it](brian-frozen-noise-moved.md)
@@ -423,6 +425,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Brian's integers did not overflow, and lost bits beyond 2⁵³](brian-integers-beyond-their-type.md)
 - [A Brian script with a loop of trials was refused when it was run again](brian-model-followed-collected-names.md)
 - [The same Brian script was refused at random on its own store](brian-model-followed-sets.md)
+- [Further Brian pathways that only add were refused beyond 16 synapses onto a neuron](brian-more-additions-were-refused.md)
+- [A subexpression saw a new value, where all of Brian's modes see the old one](brian-names-loaded-once.md)
 - [With a newer Brian, each script with `on_pre` died of an `AttributeError`](brian-other-versions.md)
 - [Two pathways of one Brian object that learn were treated as one](brian-pathways-that-learn-were-one.md)
 - [Plain static pathways of Brian were refused beyond 16 synapses onto a neuron](brian-plain-pathways-were-refused.md)
@@ -431,6 +435,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A Brian network from a file was refused, or crashed](brian-restore-from-a-file.md)
 - [A rule listed its synapses in another order than Brian](brian-rule-order.md)
 - [A `connect` that draws nothing shifted the script's random numbers](brian-rule-took-a-random-number.md)
+- [After `set_spikes`, a generator's spikes that were on their way lost their order](brian-set-spikes-lost-the-order.md)
+- [Brian's slow synapses take long to build if they are not listed by their sources](brian-slow-synapses-out-of-order.md)
 - [What Brian's slow synapses add in one step was summed first](brian-slow-synapses-summed-first.md)
 - [Synapses that were switched on delivered spikes from before](brian-spikes-from-before.md)
 - [A Brian script saw or left stale state](brian-stale-state.md)
@@ -439,6 +445,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [An input that equals the threshold fired a Brian neuron, or failed to](brian-ties-with-the-threshold.md)
 - [The trials of a Brian script all got the same noise](brian-trials-had-one-noise.md)
 - [The weights that a function returned could not be read](brian-weights-outlived-synapses.md)
+- [A seeded Brian task did not resume in a worker that kept objects of other tasks](brian-workers-names-followed-other-tasks.md)
 - [The workers of a Brian script all took `segment000`](brian-workers-shared-a-store.md)
 
 ## Security

@@ -14,6 +14,7 @@ import pytest
 import ranvier as rv
 
 from .comparing import assert_as_in_brian, outcome_of, run_script
+from .processes import answer_of, stores_in
 
 
 def test_neither_hash_seeds_nor_garbage_reach_a_model() -> None:
@@ -191,3 +192,22 @@ def test_each_call_of_a_seeded_function_gets_the_same_noise() -> None:
         seen = [it[1] for it in kept]""")["seen"]
     assert seen == [seen[0]] * 3
     assert any(seen[0])
+
+
+def test_a_seeded_task_resumes_in_a_worker_that_keeps_objects_of_other_tasks(tmp_path: Path) -> None:
+    text = """
+        import multiprocessing
+        kept = []
+        def trial(k):
+            seed(k)
+            G = NeuronGroup(3, "dv/dt = -v/(5*ms) + xi/sqrt(ms) : 1", threshold="v > 9", method="euler")
+            part = G[:2]; part.run_regularly("v += 0.01")
+            S = Synapses(part, G, on_pre="v += 1"); S.connect()
+            kept.append(network := Network(G, S, StateMonitor(part, "v", True)))
+            network.run(2*ms)
+            return float(G.v[0])
+        with multiprocessing.get_context("fork").Pool(1, maxtasksperchild={}) as pool:
+            print(json.dumps(pool.map(trial, range(3), 1)))"""
+    in_one, in_three = (answer_of(tmp_path, text.format(it), "--out", "out") for it in (None, 1))
+    assert in_one == in_three
+    assert len(stores_in(tmp_path / "out")) == 3

@@ -16,6 +16,9 @@ from uuid import UUID
 from brian2 import BrianObject
 from brian2.core.names import Nameable, find_name
 
+from ranvier.brian2._code import whole_group
+from ranvier.brian2._workers import worker_id
+
 
 class _Origin(NamedTuple):
     """How many objects were made before one, and the name that it asked for. A final * asks for a number."""
@@ -51,21 +54,29 @@ def name_objects(objects: list[Any], *, is_kept: bool) -> dict[str, str]:
     """Give a network's objects their names in the model, and return their lasting names by Brian's.
 
     A store that `is_kept` has to fit the next launch, and gets the lasting names. Any other gets Brian's.
+    A worker may hold objects of whichever tasks it has had, so there only the network's own count.
     """
-    lasting = _lasting_names(frozenset(it.id for it in objects))
+    ids = frozenset(it.id for it in objects)
+    lasting = _lasting_names(ids)
+    stored = _lasting_names(ids, is_alone=True) if is_kept and worker_id() else lasting
     for it in objects:
-        it._name_in_model = lasting[it.id] if is_kept and _is_numbered(it) else it.name
+        it._name_in_model = stored[it.id] if is_kept and _is_numbered(it) else it.name
     return {it.name: lasting[it.id] for it in objects}
 
 
 @lru_cache(maxsize=8)
-def _lasting_names(ids: frozenset[UUID]) -> dict[UUID, str]:
-    """Return those of some objects. A network that runs again keeps them, which spares a collection."""
+def _lasting_names(ids: frozenset[UUID], *, is_alone: bool = False) -> dict[UUID, str]:
+    """Return those of some objects. A network that runs again keeps them, which spares a collection.
+
+    If it `is_alone`, they are numbered as if there were no others but their subgroups.
+    """
     gc.collect()
     # An object whose arguments were refused has no name.
     in_use = sorted(
         (it for weak in BrianObject.__instances__() if hasattr(it := weak(), "_name")), key=age_of
     )
+    if is_alone:
+        in_use = [it for it in in_use if it.id in ids or whole_group(it).id in ids]
     taken = {it.name for it in in_use if not _is_numbered(it)}
     numbered: dict[str, str] = {}
     lasting = {}
