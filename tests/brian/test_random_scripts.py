@@ -8,7 +8,6 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import brian2
 import numpy as np
 import pytest
 
@@ -78,14 +77,16 @@ def test_a_script_can_be_run_again_from_its_store_under_another_hash_seed(seed: 
     writers = Script, CoupledScript, ExactScript
     scripts = [(str(it(seed + nth)), tmp_path / it.__name__) for nth, it in enumerate(writers)]
     print(*(text for text, _ in scripts), sep="\n\n")
-    first = [outcome_of(text, out=out) for text, out in scripts]
-    brian2.get_device().close()
-    again = subprocess.run(
-        [sys.executable, "-c", AGAIN],
-        input=pickle.dumps(scripts),
-        stdout=subprocess.PIPE,
-        cwd=Path(__file__).parents[2],
-        env=os.environ | {"PYTHONHASHSEED": str(1 + seed)},
-        check=True,
+    # Both are fresh processes, since an object that another test has left would change the names in a model.
+    first, again = (
+        subprocess.run(
+            [sys.executable, "-c", AGAIN],
+            input=pickle.dumps(scripts),
+            stdout=subprocess.PIPE,
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+            check=True,
+        )
+        for hash_seed in (2 + seed, 1 + seed)
     )
-    np.testing.assert_equal(pickle.loads(again.stdout), first)
+    np.testing.assert_equal(pickle.loads(again.stdout), pickle.loads(first.stdout))
