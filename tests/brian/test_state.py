@@ -179,9 +179,11 @@ signal.signal(signal.SIGINT, earlier)""",
             **options,
         )
 
+    # It comes first, so that neither launch on the store follows another test's script.
+    calm = outcome([])
     assert outcome([2], out=tmp_path / "out")["t"] == pytest.approx(8.1e-3)
     brian2.get_device().stores = Stores()
-    assert_same(outcome([], out=tmp_path / "out"), outcome([]))
+    assert_same(outcome([], out=tmp_path / "out"), calm)
     assert stores_in(tmp_path / "out") == ["segment000", "segment001", "segment001-from-4.1ms"]
     assert rv.open(tmp_path / "out/segment000").committed >= 9
 
