@@ -2,10 +2,12 @@
 
 use std::ffi::OsString;
 use std::io::{self, Write};
-use std::process::{Child, Stdio};
+use std::process::{Child, ExitStatus, Stdio};
+use std::time::Duration;
 
 use ranvier_epoch::Interrupt;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep};
 
 use super::ControlError;
 use super::machines::{Machines, News, Script};
@@ -13,6 +15,9 @@ use super::port::Port;
 use crate::StallWatch;
 use crate::control::Invitation;
 use crate::host::own_command;
+
+/// A process whose connection has ended has so long to exit by itself.
+const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 
 /// Its ranks keep the synapses that one launch shares with the next. Dropping this ends its processes.
 pub struct KeptMachine {
@@ -62,7 +67,7 @@ impl KeptMachine {
                 Ok(News::Finished) => return Ok(0),
                 Ok(News::Failed(exit)) => return Ok(exit),
                 Ok(News::Died) | Err(ControlError::MachinesGone) => {
-                    let status = process.take().and_then(|mut process| process.wait().ok());
+                    let status = status_of(process).await;
                     return Err(
                         status.map_or("it has ended".into(), |status| format!("it ended with {status}"))
                     );
@@ -72,6 +77,17 @@ impl KeptMachine {
             }
         }
     }
+}
+
+/// How the `process` of a machine that was lost has ended. One that has lost only its connection lives on and calls again, so
+/// it is killed.
+async fn status_of(process: &mut Option<Child>) -> Option<ExitStatus> {
+    let patience_ends = Instant::now() + TIME_TO_EXIT;
+    while matches!(process.as_mut()?.try_wait(), Ok(None)) && Instant::now() < patience_ends {
+        sleep(Duration::from_millis(5)).await;
+    }
+    let mut process = process.take()?;
+    process.kill().and_then(|()| process.wait()).ok()
 }
 
 impl Drop for KeptMachine {
@@ -109,5 +125,20 @@ impl<F: FnMut(&str)> Script for Launching<'_, F> {
     fn show(&mut self, line: &str) -> Result<(), ControlError> {
         (self.on_line)(line);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_process_that_lives_on_is_killed() {
+        let mut process = Some(Command::new("sleep").arg("infinity").spawn().unwrap());
+        assert_eq!(status_of(&mut process).await.unwrap().signal(), Some(9));
+        assert!(process.is_none());
     }
 }
