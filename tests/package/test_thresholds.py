@@ -13,7 +13,7 @@ NUMBERS = re.compile(r"^([A-Z_][A-Z_, ]*) = \d[\d_*,. ]*$", re.MULTILINE)
 OTHERS = {
     "brian2._distributions._NORMAL_REACH",
     "brian2._running._PARTS_OF_A_REPORT",
-    "brian2._translation._ROOM_WITH_NOISE",
+    "brian2._streams._STREAMS_OF_A_TASK",
     "nest._difference_checks._LAZY_SILENCE_MS",
     "nest._difference_checks._LONGEST_SHORT_CLAMP",
     "nest._network.NEVER",
