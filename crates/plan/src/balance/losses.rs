@@ -44,7 +44,8 @@ impl Balancer<'_> {
         if slowdown_s(present) < LEAST_SAVING_S {
             return None;
         }
-        let dealings = forecaster.dealings(&|it| !machines[it].is_on_probation(), &self.options);
+        let trusted = forecaster.trusted();
+        let dealings = forecaster.dealings(&|it| trusted[it], &self.options);
         let mut next = forecaster.worth_a_move(layout, dealings, &self.options, memory);
         let best = next.as_ref().unwrap_or(present);
         if slowdown_s(best) > (2.0 * LEAST_GAIN * former_s).max(LEAST_SAVING_S) {

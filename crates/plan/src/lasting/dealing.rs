@@ -7,19 +7,42 @@ use std::ops::Range;
 use super::RunForecaster;
 use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
-use crate::{Delays, Memory, Options, Placement, Plan};
+use crate::{Delays, Machine, Memory, Options, Placement, Plan};
+
+/// A machine that stands by counts as late if it is this many times as late as the median one that works. Among sound machines of a
+/// cloud the factor stayed under 1.2, and the worst had 1.5 to 2.
+const LATE: f64 = 1.3;
 
 impl RunForecaster<'_> {
     /// The quickest such plan that fits, if the lost neurons have to catch up by so many `steps_behind`.
     pub fn plan_after_loss(&self, steps_behind: f64, options: &Options, memory: &dyn Memory) -> Option<Plan> {
-        // Machines on probation inherit only if the others lack the memory.
-        let is_trusted = |machine: usize| !self.mean.machines[machine].is_on_probation();
-        let spares_some =
-            options.placement == Placement::Auto && !(0..self.mean.machines.len()).all(is_trusted);
+        let trusted = self.trusted();
+        let is_trusted = |machine: usize| trusted[machine];
+        let spares_some = options.placement == Placement::Auto && trusted.contains(&false);
         let among =
             |is_heir: &dyn Fn(usize) -> bool| self.dealt_among(is_heir, steps_behind, options, memory);
         let quickest = spares_some.then(|| among(&is_trusted)).flatten().or_else(|| among(&|_| true));
         quickest.or_else(|| self.dealt_among_largest(steps_behind, options, memory))
+    }
+
+    /// For each machine, whether it may inherit although the others have the memory. It may not if it is on probation, or stands by
+    /// and is late. Such a machine is the last to catch up, and then holds up every round.
+    pub fn trusted(&self) -> Vec<bool> {
+        let (lateness_s, mut works) = (self.lateness_s(), vec![false; self.mean.machines.len()]);
+        self.held.iter().for_each(|it| works[self.mean.hosts[it.rank as usize]] = true);
+        let mut working_s = Vec::from_iter(zip(&lateness_s, &works).filter(|it| *it.1).map(|it| *it.0));
+        working_s.sort_by(f64::total_cmp);
+        let most_s = working_s.get(working_s.len() / 2).map_or(f64::INFINITY, |median_s| LATE * median_s);
+        let machines = zip(self.mean.machines, zip(lateness_s, works));
+        machines.map(|(it, (late_s, works))| !it.is_on_probation() && (works || late_s <= most_s)).collect()
+    }
+
+    /// How late each machine's messages are, by what was measured before the run and what has been learnt of its link.
+    fn lateness_s(&self) -> Vec<f64> {
+        let (machines, usual) = (self.mean.machines, Delays::usual(self.mean.machines));
+        let measured_s =
+            |it: &Machine| it.delays.or(usual).map_or(self.mean.costs.latency_s, |it| it.lateness_s());
+        machines.iter().map(|it| measured_s(it) + it.extra_latency_s).collect()
     }
 
     /// Heirs are chosen by their load, so a small machine can spoil every choice. This tries the half of the machines with
@@ -52,12 +75,10 @@ impl RunForecaster<'_> {
         let loads_s = self.loads_s();
         let is_quick = |&machine: &usize| is_heir(machine);
         let mut least_loaded = Vec::from_iter((0..mean.machines.len()).filter(is_quick));
-        let usual = Delays::usual(mean.machines);
-        let lateness_s =
-            |machine: usize| mean.machines[machine].delays.or(usual).map_or(0.0, |it| it.lateness_s());
+        let lateness_s = self.lateness_s();
         least_loaded.sort_by(|&a, &b| {
             let by_power = mean.power(b).total_cmp(&mean.power(a));
-            loads_s[a].total_cmp(&loads_s[b]).then(by_power).then(lateness_s(a).total_cmp(&lateness_s(b)))
+            loads_s[a].total_cmp(&loads_s[b]).then(by_power).then(lateness_s[a].total_cmp(&lateness_s[b]))
         });
         let idle = least_loaded.iter().take_while(|&&machine| loads_s[machine] == 0.0).count();
         let counts = (0..=least_loaded.len().max(1).ilog2())

@@ -162,3 +162,28 @@ fn a_plan_for_many_machines_is_quicker_for_leaving_the_late_ones_out() {
     let plan = plan(&example("halvard-full"), &members(300, 0.3), &Unlimited);
     assert!(late_workers(&plan) == 0 && working(&plan) > 16, "{} work", working(&plan));
 }
+
+#[test]
+fn a_machine_that_stands_by_for_being_late_inherits_nothing_unless_the_others_lack_the_memory() {
+    for network in [learning_network(2, 13, 4), example("halvard-medium")] {
+        let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(STEPS);
+        let before = plan(&network, &members(32, 0.3), &Unlimited);
+        assert_eq!(late_workers(&before), 0);
+        // The last working machine is lost, so the late ones keep their places.
+        let lost = before.working_machines().iter().rposition(|&works| works).unwrap();
+        let places = (0..32).filter(|&place| place != lost);
+        let survivors = Vec::from_iter(places.map(|place| (before.machines()[place], Some(place))));
+        let late_heirs = |plan: &Plan| {
+            let machines = plan.working_machines().into_iter().zip(&survivors);
+            machines.filter(|&(works, (_, place))| works && place.unwrap() % 4 == 1).count()
+        };
+        for behind in [STEPS / 5, STEPS / 2, STEPS] {
+            let left = STEPS - behind;
+            let dealt = balancer.plan_after_loss(&survivors, &before, behind, left, &Unlimited).unwrap();
+            let next = balancer.plan_after_recovery(&dealt, left, &Unlimited);
+            assert_eq!([&dealt, next.as_ref().unwrap_or(&dealt)].map(late_heirs), [0, 0], "{behind} behind");
+        }
+        let memory = Bytes(25 * before.machines()[0].memory_bytes);
+        assert!(late_heirs(&balancer.plan_after_loss(&survivors, &before, 1000, 1000, &memory).unwrap()) > 0);
+    }
+}
