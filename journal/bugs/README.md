@@ -685,6 +685,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A fork of numerics 9 gave a projection the events of the wrong old input](a-fork-took-the-wrong-old-input.md)
 - [A sweep waited for ever for a machine that had lost only its connection](a-sweep-waited-for-a-machine-that-lived-on.md)
 - [A machine that stood by for being late inherited neurons](a-late-machine-inherited-neurons.md)
+- [A loss tied most machines into one lock step](a-loss-tied-most-machines-together.md)
 
 ## Tests that failed now and then
 

@@ -1,7 +1,7 @@
 # A machine that stood by for being late inherited neurons
 
-**How it showed.** In the large target on 32 machines, four stood by for their late messages. After a loss one of them got neurons, and a biological second took 24 s in place of 15 for the rest of the run.
-That cost about 55 s, where the standstill itself cost 15. In the long target the heir that caught up last was such a machine too, and had lost 14% of its time to its host.
+**How it showed.** In the large target on 32 machines, four stood by for their late messages. After a loss one of them got neurons and kept them. Minutes before, its host had withheld 0.7 s for each second that its cores worked.
+We first blamed it for all the slowness that followed, but that plan also [tied most machines together](a-loss-tied-most-machines-together.md), and we cannot tell the two costs apart. In the long target the heir that caught up last was such a machine too, with 0.14 s withheld for each second.
 
 **Found by.** An independent test of many machines, with one that lost 3% of its packets, and then the runs on real machines.
 

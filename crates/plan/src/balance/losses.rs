@@ -3,6 +3,7 @@
 use ranvier_model::Step;
 
 use super::{Balancer, LEAST_GAIN, cautious};
+use crate::forecast::Forecaster;
 use crate::lasting::{LEAST_SAVING_S, Outlook};
 use crate::phases::Phase;
 use crate::{Machine, Memory, Plan};
@@ -21,7 +22,8 @@ impl Balancer<'_> {
         let last = self.learnt(last);
         let (machines, held) = last.carried_over(members);
         let outlook = self.outlook_after_loss(&last, left);
-        let mut forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
+        let forecaster = outlook.forecaster(&self.graph, &last.layout.groups, &machines, &held);
+        let mut forecaster = forecaster.after(&last.forecaster(&self.graph), &last.layout);
         forecaster.is_loading_free = behind.saturating_add(left) == self.rest.end;
         forecaster.is_final = !self.may_replan;
         let plan = forecaster.plan_after_loss(behind.into(), &self.options, memory)?;
@@ -39,9 +41,11 @@ impl Balancer<'_> {
         let former_s =
             outlook.forecaster(&self.graph, &layout.groups, &former_machines, &[]).stepping_s(&former);
         let own = present.without_last_inheritance();
-        let forecaster = outlook.forecaster(&self.graph, &layout.groups, machines, &own);
+        let earlier = Forecaster::new(&self.graph, &layout.groups, &former_machines, costs);
+        let forecaster =
+            outlook.forecaster(&self.graph, &layout.groups, machines, &own).after(&earlier, &former);
         let slowdown_s = |plan: &Plan| forecaster.stepping_s(&plan.layout) - former_s;
-        if slowdown_s(present) < LEAST_SAVING_S {
+        if slowdown_s(present) < LEAST_SAVING_S && !forecaster.is_too_tied(layout) {
             return None;
         }
         let trusted = forecaster.trusted();

@@ -13,6 +13,9 @@ use crate::{Delays, Machine, Memory, Options, Placement, Plan};
 /// cloud the factor stayed under 1.2, and the worst had 1.5 to 2.
 const LATE: f64 = 1.3;
 
+/// Up to this number, heirs are also chosen for their few ties, and also get even shares.
+const FEW_HEIRS: usize = 6;
+
 impl RunForecaster<'_> {
     /// The quickest such plan that fits, if the lost neurons have to catch up by so many `steps_behind`.
     pub fn plan_after_loss(&self, steps_behind: f64, options: &Options, memory: &dyn Memory) -> Option<Plan> {
@@ -91,6 +94,14 @@ impl RunForecaster<'_> {
         let kin = BTreeSet::from_iter(kin.map(|it| mean.hosts[it.rank as usize]).filter(is_quick));
         let with_kin = |count| Vec::from_iter(&kin | &least_loaded.iter().copied().take(count).collect());
         choices.extend([0, 1, 2, 4].map(with_kin));
+        // A machine that shares its groups with few others ties few to the lost neurons' kin.
+        let mut widths = vec![0; loads_s.len()];
+        for bin in mean.bins(self.held.iter().cloned()) {
+            bin.machines.iter().for_each(|&machine| widths[machine] = bin.machines.len());
+        }
+        let mut least_tied = least_loaded.clone();
+        least_tied.sort_by_key(|&machine| widths[machine]);
+        choices.extend((1..=least_tied.len().min(FEW_HEIRS)).map(|count| least_tied[..count].to_vec()));
         // All who work share the lost neurons with no further machine to wait for, or with few.
         if idle > 0 {
             let with_workers =
@@ -109,7 +120,8 @@ impl RunForecaster<'_> {
             let mut dealings =
                 Vec::from_iter(layerings.iter().map(|layers| self.deal_in_layers(layers, heirs, &loads_s)));
             // Even shares catch up soonest, though they leave the machines that work already with the most to do.
-            if heirs.iter().any(|&it| loads_s[it] == 0.0) && heirs.iter().any(|&it| loads_s[it] > 0.0) {
+            let has_idle = heirs.iter().any(|&it| loads_s[it] == 0.0);
+            if (has_idle || heirs.len() <= FEW_HEIRS) && heirs.iter().any(|&it| loads_s[it] > 0.0) {
                 dealings.push(self.deal(orphans.iter().cloned().collect(), heirs, &no_loads_s));
             }
             if (2..=orphans.len()).contains(&heirs.len()) {

@@ -65,6 +65,8 @@ pub(crate) struct RunForecaster<'a> {
     pub is_loading_free: bool,
     /// Whether the heirs of lost neurons have to keep them for the rest of the run.
     pub is_final: bool,
+    /// After a loss, how many pairs of machines may be tied together for the rest of the run.
+    most_ties: Option<f64>,
     /// The share of its time that a machine loses in stalls, if that has been fitted to a run.
     stalls: Option<f64>,
     /// How many times the usual number of steps are played through.
@@ -104,6 +106,7 @@ impl Outlook {
             burdens,
             is_loading_free: false,
             is_final: false,
+            most_ties: None,
             stalls: None,
             effort: 1.0,
             held,
@@ -215,9 +218,9 @@ impl RunForecaster<'_> {
 
     /// Applies a function to `each` of some `items`, on all cores if that pays and they are free.
     fn map<T: Sync, R: Send>(&self, items: &[T], each: impl Fn(&T) -> R + Sync) -> Vec<R> {
-        // Before a run's first plan its ranks are idle. Later the planner must not take their cores.
+        // The ranks are idle for as long as some neurons have no owner. At other times the planner must not take their cores.
         let is_parallel =
-            self.held.is_empty() && self.is_played() && self.mean.machines.len() >= PARALLEL_MACHINES;
+            !self.orphans().is_empty() && self.is_played() && self.mean.machines.len() >= PARALLEL_MACHINES;
         match is_parallel.then(|| ThreadPoolBuilder::new().build()) {
             Some(Ok(pool)) => pool.install(|| items.par_iter().map(&each).collect()),
             _ => items.iter().map(each).collect(),

@@ -10,22 +10,36 @@
 //!  idle 2 to k     ├─ replay ──────┼─────────┤ ──┘                stand by again
 //! ```
 //!
+//! On a network with late messages that holds only for heirs that leave the machines about as tied as they were. Wherever a
+//! forecast was left to weigh further ties, it took them for cheap.
+//!
 //! See `journal/what-a-loss-costs.md`.
 
 use std::iter::zip;
 
 use super::{MOST_UNEVENNESS, RunForecaster, gaps};
 use crate::cost::{Burden, moving_s, sending_s};
-use crate::forecast::greatest;
+use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
 use crate::{Memory, Options, Plan};
 
 /// A handover stops the run for about so long, beside what it builds and sends.
 const HANDOVER_S: f64 = 1.0;
+/// Where messages are late enough to be measured, so are the six calls on the store that it makes in a row. It then takes this many
+/// times as long.
+const SLOW_HANDOVER: f64 = 2.0;
 /// An engine that gains or loses neurons indexes all its synapses again, which takes this share of the time to build them.
 const REINDEXING: f64 = 0.15;
 /// Heirs hand their neurons on only if that promises to save so many times what the move costs.
 const REPAYMENT: f64 = 1.5;
+
+/// Two machines are tied if a chain of shared groups joins them, so that they wait for each other every few steps. After a loss there
+/// may be this many times as many such pairs as before...
+const MOST_TIES: f64 = 1.2;
+/// ...and these, which let three heirs share a lost machine's neurons where none were tied.
+const FURTHER_TIES: f64 = 3.0;
+/// With more, the steps are taken to last this many times as long as their forecast. So only the last few are taken that way.
+const TIED_SLOWDOWN: f64 = 3.0;
 
 /// No move can pay that saves less.
 pub(crate) const LEAST_SAVING_S: f64 = REPAYMENT * HANDOVER_S;
@@ -35,6 +49,7 @@ struct Dealing {
     layout: Layout,
     /// It is the same for all that are even enough.
     unevenness: f64,
+    is_too_tied: bool,
     /// From the step at which the survivors stand to the last commit.
     rest_s: f64,
 }
@@ -54,7 +69,8 @@ impl RunForecaster<'_> {
         let run_s = |it: &Dealing| {
             let new = self.new_in(&it.layout);
             let gathered_s = || REPAYMENT * self.handover_s(&it.layout, &best.layout) + best.rest_s;
-            let rest_s = if self.is_final { it.rest_s } else { it.rest_s.min(gathered_s()) };
+            let rest_s =
+                if self.is_final || it.is_too_tied { it.rest_s } else { it.rest_s.min(gathered_s()) };
             self.taking_up_s(&new) + self.catching_up_s(&new, steps_behind) + rest_s
         };
         self.least_fitting(&dealings, run_s, options, memory).map(|(_, plan)| plan)
@@ -75,7 +91,7 @@ impl RunForecaster<'_> {
     }
 
     /// How long heirs take for so many `steps` of the segments that they have `inherited`. Those that hold other neurons then
-    /// build these again, in the engine that has waited.
+    /// move these into the engine that has waited.
     pub(super) fn catching_up_s(&self, inherited: &[Segment], steps: f64) -> f64 {
         let step_s =
             greatest(self.mean.machines_s(&self.mean.segments_s(inherited.iter().cloned())).into_iter());
@@ -83,7 +99,7 @@ impl RunForecaster<'_> {
             zip(self.burdens_by_rank(inherited), self.burdens_by_rank(self.held)).map(|(new, held)| {
                 let joins = new.state_bytes > 0.0 && held.state_bytes > 0.0;
                 Burden {
-                    building_s: if joins { new.building_s + REINDEXING * held.building_s } else { 0.0 },
+                    building_s: if joins { REINDEXING * (new.building_s + held.building_s) } else { 0.0 },
                     ..new
                 }
             });
@@ -102,11 +118,24 @@ impl RunForecaster<'_> {
         });
         let travelling_s = sending_s(&self.by_machine(&coming))
             .max(moving_s(&self.by_machine(&leaving), self.mean.costs.latency_s));
-        HANDOVER_S + travelling_s + self.building_s(&Vec::from_iter(building))
+        let agreeing_s = HANDOVER_S * if self.is_measured() { SLOW_HANDOVER } else { 1.0 };
+        agreeing_s + travelling_s + self.building_s(&Vec::from_iter(building))
     }
 
     fn rest_s(&self, layout: &Layout) -> f64 {
-        self.run_s(layout) - self.taking_up_s(&self.new_in(layout))
+        let tied_s =
+            if self.is_too_tied(layout) { (TIED_SLOWDOWN - 1.0) * self.stepping_s(layout) } else { 0.0 };
+        self.run_s(layout) - self.taking_up_s(&self.new_in(layout)) + tied_s
+    }
+
+    /// The same conditions after a loss, before which the machines of an `earlier` forecaster had this `layout`.
+    pub fn after(self, earlier: &Forecaster, layout: &Layout) -> Self {
+        let most_ties = MOST_TIES * ties(earlier, layout) + FURTHER_TIES;
+        Self { most_ties: self.is_measured().then_some(most_ties), ..self }
+    }
+
+    pub fn is_too_tied(&self, layout: &Layout) -> bool {
+        self.most_ties.is_some_and(|most| ties(&self.mean, layout) > most)
     }
 
     fn judged(&self, layouts: Vec<Layout>) -> Vec<Dealing> {
@@ -118,15 +147,17 @@ impl RunForecaster<'_> {
         };
         let held = per_core(self.held);
         let usual = (!held.is_empty()).then(|| held.iter().sum::<f64>() / held.len() as f64);
-        let mut dealings = Vec::<Dealing>::new();
-        for layout in layouts {
-            if dealings.iter().all(|it| it.layout != layout) {
-                let most = greatest(per_core(&Vec::from_iter(layout.segments())).into_iter());
-                let unevenness = usual.map_or(0.0, |usual| most / usual).max(MOST_UNEVENNESS[1]);
-                dealings.push(Dealing { unevenness, rest_s: self.rest_s(&layout), layout });
+        let firsts = layouts.iter().enumerate().filter(|&(nth, layout)| !layouts[..nth].contains(layout));
+        self.map(&Vec::from_iter(firsts), |&(_, layout)| {
+            let most = greatest(per_core(&Vec::from_iter(layout.segments())).into_iter());
+            let unevenness = usual.map_or(0.0, |usual| most / usual).max(MOST_UNEVENNESS[1]);
+            Dealing {
+                unevenness,
+                is_too_tied: self.is_too_tied(layout),
+                rest_s: self.rest_s(layout),
+                layout: layout.clone(),
             }
-        }
-        dealings
+        })
     }
 
     /// That one of the `dealings` which fits, is even enough or else the most even, and has the least `score`.
@@ -143,6 +174,12 @@ impl RunForecaster<'_> {
             scored.into_iter().map(|(it, _)| (it, Plan::of(&self.mean, it.layout.clone(), options)));
         plans.find(|(_, plan)| memory.fits(plan))
     }
+}
+
+/// How many pairs of machines a `layout` ties together.
+fn ties(forecaster: &Forecaster, layout: &Layout) -> f64 {
+    let widths = forecaster.bins(layout.segments()).into_iter().map(|bin| bin.machines.len());
+    widths.map(|width| width * width.saturating_sub(1) / 2).sum::<usize>() as f64
 }
 
 /// What the ranks have of some `segments`, and not among the `others`, which are in order.

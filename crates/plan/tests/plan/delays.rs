@@ -5,8 +5,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use ranvier_model::Network;
 use ranvier_plan::{
-    Balancer, Carrier, DelayHistogram, Delays, Machine, Memory, Options, Placement, Plan, Unlimited,
+    Balancer, Carrier, DelayHistogram, Delays, ExchangeMode, Machine, Memory, Options, Placement, Plan,
+    Unlimited,
 };
+use serde_json::json;
 
 use crate::fixtures::{MemoryOf, example, machines, wired, working};
 use crate::world::{World, learning_network};
@@ -44,6 +46,11 @@ fn plan(network: &Network, members: &[(Machine, Option<usize>)], memory: &dyn Me
         Some(1e-3),
         memory,
     )
+}
+
+fn survivors(plan: &Plan, lost: usize) -> Vec<(Machine, Option<usize>)> {
+    let members = plan.machines().iter().enumerate().filter(|&(place, _)| place != lost);
+    members.map(|(place, &machine)| (machine, Some(place))).collect()
 }
 
 fn late_workers(plan: &Plan) -> usize {
@@ -169,10 +176,8 @@ fn a_machine_that_stands_by_for_being_late_inherits_nothing_unless_the_others_la
         let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(STEPS);
         let before = plan(&network, &members(32, 0.3), &Unlimited);
         assert_eq!(late_workers(&before), 0);
-        // The last working machine is lost, so the late ones keep their places.
         let lost = before.working_machines().iter().rposition(|&works| works).unwrap();
-        let places = (0..32).filter(|&place| place != lost);
-        let survivors = Vec::from_iter(places.map(|place| (before.machines()[place], Some(place))));
+        let survivors = survivors(&before, lost);
         let late_heirs = |plan: &Plan| {
             let machines = plan.working_machines().into_iter().zip(&survivors);
             machines.filter(|&(works, (_, place))| works && place.unwrap() % 4 == 1).count()
@@ -185,5 +190,35 @@ fn a_machine_that_stands_by_for_being_late_inherits_nothing_unless_the_others_la
         }
         let memory = Bytes(25 * before.machines()[0].memory_bytes);
         assert!(late_heirs(&balancer.plan_after_loss(&survivors, &before, 1000, 1000, &memory).unwrap()) > 0);
+    }
+}
+
+/// How many channels of a `plan` bring spikes that are needed within a millisecond.
+fn tight_channels(network: &Network, plan: &Plan) -> usize {
+    let inbound = (0..plan.ranks()).flat_map(|rank| plan.routes(network, rank).inbound);
+    inbound.filter(|it| it.lookahead.is_some_and(|steps| steps <= 10)).count()
+}
+
+#[test]
+fn a_loss_leaves_the_machines_about_as_tied_as_they_were() {
+    const AREAS: usize = 12;
+    let inputs = |it| [(it, it, 3000, 6), ((it + 1) % AREAS, it, 100, 100)];
+    let network = wired("iaf_psc_exp", &[300_000; AREAS], &Vec::from_iter((0..AREAS).flat_map(inputs)));
+    let options = Options { exchange: ExchangeMode::Direct, ..Options::default() };
+    let balancer = Balancer::new(&network, options, Carrier::Tcp).until(STEPS);
+    let mut before = json!(balancer.plan_for(&members(32, 0.3), None, Some(1e-3), &Unlimited));
+    // The work has turned out far dearer than foretold, which makes waiting look cheap.
+    before["costs"]["work_factor"] = json!(4);
+    let before: Plan = serde_json::from_value(before).unwrap();
+    // Three heirs may share what one machine had.
+    let most = tight_channels(&network, &before) + 3 * 2;
+    let workers = (0..32).filter(|&place| before.working_machines()[place]);
+    for (lost, behind) in workers.zip([10_000, 40_000, 80_000]) {
+        let survivors = survivors(&before, lost);
+        let dealt =
+            balancer.plan_after_loss(&survivors, &before, behind, STEPS - behind, &Unlimited).unwrap();
+        let next = balancer.plan_after_recovery(&dealt, STEPS - behind, &Unlimited);
+        let counts = [&dealt, next.as_ref().unwrap_or(&dealt)].map(|it| tight_channels(&network, it));
+        assert!(counts.iter().all(|&it| it <= most), "{counts:?} for {most}");
     }
 }
