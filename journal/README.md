@@ -92,6 +92,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Plans that last](plans-that-last.md) (its layers are now cut within pools)
 - [Test a challenger on the next window](testing-a-challenger.md) (its rule of blame was replaced)
 - [A thousand ranks that take turns on the cores](ranks-that-take-turns.md) (its huge pages were removed)
+- [Many small processes on many machines](many-small-processes.md)
 - [What ranks cost beside threads, and the forecast of both](ranks-beside-threads.md)
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
 - [The rank's loop, and how far it runs ahead](rank-loop.md) (what it says of running ahead and of memory was replaced)

@@ -219,7 +219,7 @@ impl Plan {
 
     /// How the machines of a group exchange spikes, unless each rank sends its own to all that need them.
     pub(crate) fn pattern(&self) -> Option<Pattern> {
-        self.scheme.pattern
+        self.scheme.top_pattern()
     }
 
     /// The rate that it assumes for each population.
@@ -285,7 +285,7 @@ impl Plan {
             choices: Options {
                 exchange: scheme.pattern.map_or(ExchangeMode::Direct, |_| ExchangeMode::Group),
                 placement: if is_interleaved { Placement::Interleaved } else { Placement::Area },
-                pattern: scheme.pattern.unwrap_or(Pattern::Auto),
+                pattern: scheme.top_pattern().unwrap_or(Pattern::Auto),
             },
             groups: ownership.groups().len(),
             working_machines: self.working_machine_count(),

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use super::Routes;
 use super::direct::Direct;
 use super::grouped::Grouped;
-use super::tree::FAN_OUT;
 use super::values::ValueRouter;
 use crate::graph::PopulationGraph;
 use crate::machine::hosts;
@@ -15,11 +14,13 @@ use crate::{ExchangeMode, Machine, Options, Pattern, Rank};
 
 /// On more ranks than this, direct exchange could give one too many peers.
 const MOST_DIRECT_RANKS: usize = 40;
+/// The messages of a mesh grow with the square of its members, so more ranks of one machine than this use a hub.
+const MOST_MESHED_RANKS: u32 = 16;
 
 /// How spikes travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Scheme {
-    /// Of the groups' trees, and never `Auto`. `None` for direct exchange.
+    /// Of the groups' trees. `Auto` is a mesh between machines and a hub within each. `None` for direct exchange.
     pub pattern: Option<Pattern>,
     /// Whether the tightest links send twice in their lookahead, to hide latency behind work.
     pub overlap: bool,
@@ -66,12 +67,16 @@ impl Scheme {
             exchange => exchange == ExchangeMode::Direct,
         };
         let pattern = match options.pattern {
-            // A mesh has the fewest hops, but its messages grow with the square of a machine's ranks.
-            Pattern::Auto if working.iter().any(|machine| machine.ranks as usize > FAN_OUT) => Pattern::Hub,
-            Pattern::Auto => Pattern::Mesh,
+            Pattern::Auto if working.iter().all(|it| it.ranks <= MOST_MESHED_RANKS) => Pattern::Mesh,
+            Pattern::Auto if working.len() == 1 => Pattern::Hub,
             chosen => chosen,
         };
         Self { pattern: (!is_direct).then_some(pattern), overlap: working.len() > 1 }
+    }
+
+    /// The pattern between the machines of a group, or between its ranks if only one machine works.
+    pub fn top_pattern(self) -> Option<Pattern> {
+        self.pattern.map(|it| if it == Pattern::Auto { Pattern::Mesh } else { it })
     }
 
     pub fn routes(

@@ -6,8 +6,10 @@ use crate::{Pattern, Rank};
 
 /// The most ranks that exchange everyone to everyone.
 const MOST_ROOTS: usize = 32;
-/// The most children of one kind, on its own machine or on others, that a rank serves.
-pub(super) const FAN_OUT: usize = 16;
+/// The most children that a rank serves.
+const FAN_OUT: usize = 16;
+/// A head serves this many of its own machine besides. Their way is the longest, and a rank in between may have to wait for a core.
+const HEAD_FAN_OUT: usize = 32;
 
 /// Spikes go up to the roots, from each root to every other, and down again. A hub is a tree with one root.
 ///
@@ -31,22 +33,23 @@ impl Tree {
         let members: Vec<Rank> =
             if is_spread { machines.iter().map(|ranks| ranks[0]).collect() } else { ranks.to_vec() };
         let top = members.len();
+        let is_mesh = pattern == Pattern::Mesh || pattern == Pattern::Auto && is_spread;
         // A mesh of only some would take three hops where a hub takes two.
-        let roots = if pattern == Pattern::Mesh && top <= MOST_ROOTS { top } else { 1 };
+        let roots = if is_mesh && top <= MOST_ROOTS { top } else { 1 };
 
         let mut tree = Self { members, heads: machines.len(), roots, parents: Vec::new() };
-        tree.hang(top - roots, 0..roots);
+        tree.hang(top - roots, 0..roots, FAN_OUT);
         for (head, ranks) in machines.iter().enumerate().filter(|_| is_spread) {
             tree.members.extend(&ranks[1..]);
-            tree.hang(ranks.len() - 1, head..head + 1);
+            tree.hang(ranks.len() - 1, head..head + 1, HEAD_FAN_OUT);
         }
         tree
     }
 
     /// Finds parents for the next `count` members, level by level below `level`.
-    fn hang(&mut self, mut count: usize, mut level: Range<usize>) {
+    fn hang(&mut self, mut count: usize, mut level: Range<usize>, fan_out: usize) {
         while count > 0 {
-            let (first, placed) = (self.roots + self.parents.len(), count.min(level.len() * FAN_OUT));
+            let (first, placed) = (self.roots + self.parents.len(), count.min(level.len() * fan_out));
             self.parents.extend(level.cycle().take(placed));
             level = first..first + placed;
             count -= placed;

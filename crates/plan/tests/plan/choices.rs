@@ -205,6 +205,19 @@ fn only_one_rank_of_a_machine_talks_to_other_machines() {
 }
 
 #[test]
+fn a_spike_crosses_the_network_once_however_many_ranks_a_machine_has() {
+    let network = wired("iaf_psc_exp", &[1_000_000], &[(0, 0, 1000, 1)]);
+    let options = Options { placement: Placement::Area, ..Options::default() };
+    let plan = plan_at(&network, &machines(8, 32, 1, 8), 1e-3, options);
+    for rank in 0..256 {
+        let head = rank - rank % 32;
+        let of_head = (0..256).filter(|&it| it != head && (it % 32 == 0 || it / 32 == head / 32));
+        let expected = if rank == head { of_head.collect() } else { vec![head] };
+        assert_eq!(plan.routes(&network, rank).peers(), expected);
+    }
+}
+
+#[test]
 fn projections_without_synapses_make_no_links() {
     let network = wired("iaf_psc_exp", &[500, 500], &[(0, 1, 0, 1), (1, 1, 0, 1)]);
     for exchange in [ExchangeMode::Direct, ExchangeMode::Group] {

@@ -7,11 +7,13 @@ mod identity;
 pub mod knock;
 pub mod load;
 mod program;
+mod scheduling;
 mod system;
 mod threads;
 
 pub use allocator::*;
 pub use identity::*;
 pub use program::*;
+pub use scheduling::*;
 pub use system::*;
 pub use threads::*;

@@ -17,8 +17,9 @@ use super::fabric::{Fabric, Links};
 use super::lock::lock;
 use super::progress::{Inline, LinkDriver, ProgressThread};
 use super::shared_links::SharedLinks;
-use super::stepper::Stepper;
+use super::stepper::{Role, Stepper};
 use crate::control::{Message, Setup, decode};
+use crate::host::{self, Urgency};
 use crate::resources::lead_bytes;
 
 /// A rank that is dismissed meanwhile is waited for.
@@ -26,6 +27,10 @@ const LONGEST_PAUSE_BETWEEN_BUILDS: Duration = Duration::from_secs(4);
 
 /// Ends when the rank's handle is dropped.
 pub fn serve(context: &mut RankContext, fabric: &mut impl Fabric) -> Option<()> {
+    if !context.setup.resources.own_cores {
+        // Or a rank that wakes several others would lose its core to the first, and the rest would sleep on.
+        host::set_urgency(Urgency::Batch).ok();
+    }
     let (mut next, mut computation) = (context.watch.receive(&context.commands)?, None);
     loop {
         // Building is slow, so assignments that were overtaken meanwhile are skipped.
@@ -98,7 +103,11 @@ impl Beginning<'_> {
             Ok(links) => links,
             Err(reason) => return self.sit_out::<F>(Interruption::Failed(reason)),
         };
-        let forwards_inline = routes.forwards() && matches!(links, Links::Inline(_));
+        let role = Role {
+            forwards_inline: routes.forwards() && matches!(links, Links::Inline(_)),
+            is_first_of_machine: assignment.working.iter().any(|ranks| ranks.start == rank),
+            gives_way: !context.setup.resources.own_cores,
+        };
         let working = assignment.working.iter().map(ExactSizeIterator::len).sum();
         let mut exchange = Exchange::new(network, routes, assignment.start)
             .keeping_pace(&neighbours, lead_bytes(&context.setup.resources.machine, working))
@@ -119,8 +128,7 @@ impl Beginning<'_> {
                 computation.begin_exchange(context, assignment, &mut exchange, known);
                 computation.steps_so_far = steps_so_far;
                 context.rank_progress.start(assignment);
-                interruption
-                    .unwrap_or_else(|| step(context, computation, exchange, &mut links, forwards_inline))
+                interruption.unwrap_or_else(|| step(context, computation, exchange, &mut links, role))
             }
             Err(interruption) => interruption,
         };
@@ -182,11 +190,11 @@ fn step(
     computation: &mut Computation,
     exchange: Exchange,
     links: &mut Links,
-    forwards_inline: bool,
+    role: Role,
 ) -> Interruption {
     let (exchange, rank) = (&Mutex::new(exchange), computation.rank);
     let mut rank_loop = |progress: &mut dyn LinkDriver| {
-        let Err(interruption) = Stepper::new(context, computation, exchange, progress, forwards_inline).run();
+        let Err(interruption) = Stepper::new(context, computation, exchange, progress, role).run();
         if computation.waiting.is_none() {
             computation.report_position(context);
         }

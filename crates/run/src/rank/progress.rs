@@ -16,6 +16,7 @@ use ranvier_plan::Rank;
 
 use super::lock::lock;
 use super::watchdog::{LONGEST_WAIT, WatchHandle};
+use crate::host::{self, Urgency};
 
 /// The peer whose link broke, or who sent a frame that was refused.
 pub struct LinkBroken(pub Rank);
@@ -153,6 +154,7 @@ fn serve(
     rank_thread: &Thread,
     watch: &WatchHandle,
 ) {
+    host::set_urgency(Urgency::Prompt).ok();
     let bounds = |exchange: &Exchange| {
         (exchange.horizon(), exchange.pace().others(), exchange.lacking(), exchange.requests_for_values())
     };

@@ -1,9 +1,9 @@
 //! The rank's loop. Its rounds can be as short as tens of microseconds, and peers wait for each.
 
 use std::convert::Infallible;
-use std::mem;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use ranvier_epoch::{InstructionQueue, RankEvent};
 use ranvier_exchange::Exchange;
@@ -31,6 +31,17 @@ const MOST_STEPS_AHEAD: Step = 32;
 /// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
 
+/// What a rank's place in the plan asks of its loop.
+#[derive(Clone, Copy, Default)]
+pub struct Role {
+    /// Whether the spikes of others wait for this loop to pass them on.
+    pub forwards_inline: bool,
+    /// The first rank keeps the cores awake for all.
+    pub is_first_of_machine: bool,
+    /// Whether it lets the other ranks on its core take their steps before it prepares its next ones.
+    pub gives_way: bool,
+}
+
 /// One rank in one epoch.
 pub struct Stepper<'a> {
     context: &'a RankContext,
@@ -49,6 +60,7 @@ pub struct Stepper<'a> {
     piece_bytes: usize,
     /// Whether it sends or receives the values of coupled neurons.
     carries_values: bool,
+    gives_way: bool,
     awake_cores: Option<AwakeCores>,
     received: Vec<Spike>,
     /// Working space for the payloads of the spikes that it sends or receives.
@@ -56,16 +68,16 @@ pub struct Stepper<'a> {
 }
 
 impl<'a> Stepper<'a> {
-    /// Set `forwards_inline` if the spikes of others wait for this loop to pass them on.
     pub fn new(
         context: &'a RankContext,
         computation: &'a mut Computation,
         exchange: &'a Mutex<Exchange>,
         progress: &'a mut dyn LinkDriver,
-        forwards_inline: bool,
+        role: Role,
     ) -> Self {
         let start = computation.engine.step();
-        let awake_cores = computation.config.cores_stay_awake.then(AwakeCores::start);
+        let awake_cores =
+            (computation.config.cores_stay_awake && role.is_first_of_machine).then(AwakeCores::start);
         Self {
             context,
             computation,
@@ -75,9 +87,10 @@ impl<'a> Stepper<'a> {
             limit: start,
             free_since: Instant::now(),
             stride: 2,
-            stride_time: if forwards_inline { FORWARDING_STRIDE } else { LONGEST_STRIDE },
+            stride_time: if role.forwards_inline { FORWARDING_STRIDE } else { LONGEST_STRIDE },
             piece_bytes: piece_bytes(&context.setup.resources.machine),
             carries_values: lock(exchange).carries_values(),
+            gives_way: role.gives_way,
             awake_cores,
             received: Vec::new(),
             payloads: Vec::new(),
@@ -138,6 +151,9 @@ impl<'a> Stepper<'a> {
                 self.free_since = self.computation.stopwatch.now();
             } else if step < self.horizon.min(limit) {
                 self.advance(limit)?;
+                if self.gives_way && self.step() >= self.horizon {
+                    self.give_way();
+                }
             } else if !self.prepare() {
                 let is_held_back = step >= limit;
                 self.wait(step >= stop && !lacking)?;
@@ -308,6 +324,13 @@ impl<'a> Stepper<'a> {
                 round_trips: self.progress.take_round_trips(),
                 messages: lock(self.exchange).messages_sent(),
             })
+    }
+
+    /// Lets the ranks that wait for this core go first. Their peers need their next spikes, and preparing can be done while
+    /// those travel.
+    fn give_way(&mut self) {
+        thread::yield_now();
+        self.computation.lap(Phase::Wait(None));
     }
 
     /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.

@@ -16,7 +16,7 @@ use super::catching_up::KnownSpikes;
 use super::computation::Computation;
 use super::context::Interruption;
 use super::progress::{Arrival, LinkBroken, LinkDriver};
-use super::stepper::Stepper;
+use super::stepper::{Role, Stepper};
 use crate::control::Setup;
 use crate::resources::{LayoutRequest, Resources};
 
@@ -114,7 +114,8 @@ async fn share_despite(breaking_call: usize) -> (Share, usize) {
 
     let (exchange, mut links) = (Mutex::new(exchange), BreakingLinks { calls: 0, breaking_call });
     while computation.windows.start() < UNTIL {
-        let Err(interruption) = Stepper::new(&context, &mut computation, &exchange, &mut links, false).run();
+        let Err(interruption) =
+            Stepper::new(&context, &mut computation, &exchange, &mut links, Role::default()).run();
         assert!(matches!(interruption, Interruption::LinkBroken(_)));
         // As the next recovery does.
         computation.flush(&context, false);
