@@ -686,6 +686,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A sweep waited for ever for a machine that had lost only its connection](a-sweep-waited-for-a-machine-that-lived-on.md)
 - [A machine that stood by for being late inherited neurons](a-late-machine-inherited-neurons.md)
 - [A loss tied most machines into one lock step](a-loss-tied-most-machines-together.md)
+- [The line of a recovery read like a rollback](a-recovery-read-like-a-rollback.md)
 
 ## Tests that failed now and then
 

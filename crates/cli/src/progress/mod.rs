@@ -54,6 +54,7 @@ enum ProgressEvent<'a> {
         run_id: RunId,
         number: u64,
         start_ms: f64,
+        reached_ms: f64,
         machines: usize,
         machines_wanted: usize,
         working_machines: usize,
@@ -138,6 +139,7 @@ impl RunProgress {
                     run_id: run,
                     number,
                     start_ms,
+                    reached_ms: tracker.report.simulated_ms,
                     machines,
                     machines_wanted,
                     working_machines,
@@ -268,15 +270,26 @@ impl Drop for Display {
 impl ProgressEvent<'_> {
     fn sentence(&self) -> String {
         match *self {
-            Self::Epoch { number, start_ms, machines, working_machines, ranks, member, reason, .. } => {
+            Self::Epoch {
+                number,
+                start_ms,
+                reached_ms,
+                machines,
+                working_machines,
+                ranks,
+                member,
+                reason,
+                ..
+            } => {
                 let spares = match machines - working_machines {
                     0 => String::new(),
                     idle => format!(", of which {idle} would not help and stand by"),
                 };
                 let (ranks, machines) = (several(ranks as usize, "rank"), several(machines, "machine"));
                 let aside = if member { "" } else { ", without this one" };
+                let once = if start_ms < reached_ms { ", once the lost neurons have caught up," } else { "" };
                 format!(
-                    "epoch {number}: from {start_ms} ms with {ranks} on {machines}{spares}{aside} ({reason})"
+                    "epoch {number}: from {reached_ms} ms{once} with {ranks} on {machines}{spares}{aside} ({reason})"
                 )
             }
             Self::Progress(report) => report.to_string(),

@@ -9,6 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use proptest::prelude::*;
 use ranvier_epoch::Epoch;
 use ranvier_model::arbitrary;
+use serde_json::Value;
 
 use crate::lab::{FOR_EVER_MS, Job, Lab, eventually, results};
 use crate::moving::epochs;
@@ -337,6 +338,28 @@ fn a_stop_commits_the_survivors_steps_just_after_the_leaders_death_and_under_its
         cluster.compare();
         assert_same_samples_and_weights(&lab);
     }
+}
+
+#[test]
+fn the_line_of_a_recovery_names_the_time_from_which_the_survivors_go_on() {
+    let lab = crate::plasticity::lab();
+    let mut cluster = Cluster::launch(&lab, 2, &format!("--window {FOR_EVER_MS} --progress json"));
+    eventually("some steps", || {
+        let machines = &lab.status("store")["machines"];
+        (0..2).all(|place| machines[place]["simulated_ms"].as_f64() > Some(20.0))
+    });
+    let (number, mut event) = (cluster.lose(false).number, None);
+    eventually("its line", || {
+        let all = String::from_iter(cluster.messages());
+        let mut events = all.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        event = events.find(|it| it["event"] == "epoch" && it["number"] == number);
+        event.is_some()
+    });
+    let event = event.unwrap();
+    let reached_ms = event["reached_ms"].as_f64().unwrap();
+    let beginning = format!("epoch {number}: from {reached_ms} ms, once the lost neurons have caught up,");
+    assert!(event["start_ms"] == 0.0 && reached_ms > 20.0, "{event}");
+    assert!(event["text"].as_str().unwrap().starts_with(&beginning), "{event}");
 }
 
 /// Just too little for so many `machines`.
