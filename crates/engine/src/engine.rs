@@ -1,5 +1,6 @@
 //! The engine as its caller sees it.
 
+use std::any::Any;
 use std::ops::{Add, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub fn build(
 /// In turn, let it [`receive`](Self::receive) what other engines have fired and [`advance`](Self::advance).
 /// If it was built at a later step than 0, first [`load`](Self::load) its neurons' state at that step, and let it
 /// receive the spikes that were then in flight, its own too, with their [payloads](Self::payloads_in_flight).
-pub trait Engine: Send {
+pub trait Engine: Any + Send {
     /// Becomes what [`build`] would give, but keeps the synapses that it has and that are still right.
     ///
     /// If it `keeps_state`, it must have just taken that very step, the `network` must be one that may continue its own,
@@ -42,6 +43,10 @@ pub trait Engine: Send {
         step: Step,
         keeps_state: bool,
     ) -> Result<(), BuildError>;
+
+    /// Takes over the neurons of an `other` engine that stands at the same step, with their state and that engine's network. It is then
+    /// as after a [`restart`](Self::restart) with the neurons of both. It expects to keep those for so many `steps`.
+    fn absorb(&mut self, other: Box<dyn Engine>, config: &Config, steps: Step) -> Result<(), BuildError>;
 
     /// Makes a change to its network that is stamped with the last step taken. From then on it gives the bits of an
     /// engine that was built for the changed network and loaded with its state. That state is the same before and after,
@@ -103,6 +108,10 @@ pub trait Engine: Send {
     /// [`advance`](Self::advance). It must have received all spikes for that. Until it has been advanced that far,
     /// it may only be given spikes, be advanced, and have its payloads taken.
     fn allow(&mut self, step: Step);
+
+    /// Tells it what its own neurons are going to fire in the steps after the last one taken and `through` this one, in order. Its
+    /// neurons then hear these `spikes` in place of each other's, so no thread waits for another. It still gives what they do fire.
+    fn foresee(&mut self, through: Step, spikes: &[Spike], payloads: &[Payload]);
 
     /// Takes the steps through `until` and appends their spikes, in order.
     /// It must have received all others' spikes that can affect those steps.

@@ -6,6 +6,8 @@ mod block;
 mod builder;
 mod contention;
 mod coupling;
+mod foresight;
+mod joining;
 mod junctions;
 mod live;
 mod output;
@@ -17,6 +19,7 @@ mod sources;
 #[cfg(test)]
 mod tests;
 
+use std::any::Any;
 use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -199,9 +202,11 @@ impl CpuEngine {
 
     /// Takes the steps through `until` or the next meeting, whichever is first.
     fn take_steps(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
-        let (now, shared) = (self.step, self.scheduler.read());
+        self.choose_writers();
+        let (now, last_meeting, shared) = (self.step, self.meeting, self.scheduler.read());
         let next_duty =
             self.next_assignment.min(self.next_junction_check).min(self.builder.traces.next_sweep(now));
+        let next_duty = next_duty.min(self.sources.foresight.limit());
         let longest = if self.builder.values.is_empty() { LONGEST_ADVANCE } else { VALUE_STEPS_AHEAD };
         self.meeting = until
             .max(self.allowed)
@@ -209,6 +214,7 @@ impl CpuEngine {
             .min(self.set_out.0.saturating_add(self.measured.steps_to_count().min(longest)));
         self.step = until.min(self.meeting);
         self.sources.permit(&shared.histories, now, self.meeting);
+        self.sources.write_foreseen(&self.network, &shared.histories, last_meeting, self.meeting);
         self.scheduler.advance(&shared, self.step, self.meeting, &mut self.own_worker);
         if self.step - now >= LONG_BATCH_STEPS {
             self.scheduler.lend_blocks();
@@ -291,6 +297,10 @@ impl Engine for CpuEngine {
         })
     }
 
+    fn absorb(&mut self, other: Box<dyn Engine>, config: &Config, steps: Step) -> Result<(), BuildError> {
+        self.join(*(other as Box<dyn Any>).downcast().expect("a rank has one kind of engine"), config, steps)
+    }
+
     fn edit(&mut self, change: &Change) -> Result<(), BuildError> {
         self.make(change)
     }
@@ -349,6 +359,11 @@ impl Engine for CpuEngine {
 
     fn allow(&mut self, step: Step) {
         self.allowed = self.allowed.max(step);
+    }
+
+    fn foresee(&mut self, through: Step, spikes: &[Spike], payloads: &[Payload]) {
+        self.receive_payloads(payloads);
+        self.sources.foresight.add(through, spikes);
     }
 
     fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ranvier_model::{Network, Payload, Spike, Step};
 
 use super::block::Block;
+use super::foresight::Foresight;
 use crate::delivery::{FarSources, STEPS_AHEAD, SpikeHistory};
 use crate::layout::EngineLayout;
 
@@ -20,6 +21,7 @@ pub struct SourcePopulations {
     /// The number of each source population's history.
     pub history_of: BTreeMap<usize, usize>,
     pub far: FarSources,
+    pub foresight: Foresight,
     most_slack: Step,
     /// The step at which the histories began.
     start: Step,
@@ -54,14 +56,17 @@ impl SourcePopulations {
         let history_of =
             sources.iter().enumerate().map(|(history, source)| (source.population, history)).collect();
         let far = FarSources::new(&layout.config.far_sources);
-        (Self { sources, history_of, most_slack: far.most_slack(), far, start }, histories)
+        let foresight = Foresight::default();
+        (Self { sources, history_of, most_slack: far.most_slack(), far, foresight, start }, histories)
     }
 
-    /// Has the `blocks`, which are in order and at `step`, write their spikes to the histories.
+    /// Has the `blocks`, which are in order and at `step`, write their spikes to the histories. While those are foreseen, the engine's
+    /// caller is the one writer of each.
     pub fn connect(&self, histories: &mut [SpikeHistory], blocks: &mut [Block], step: Step) {
-        let mut writers = vec![0; histories.len()];
+        let mut writers = vec![usize::from(self.foresight.is_used); histories.len()];
         for block in blocks {
-            block.output = self.history_of.get(&block.population).map(|&history| (history, writers[history]));
+            let history = self.history_of.get(&block.population).filter(|_| !self.foresight.is_used);
+            block.output = history.map(|&history| (history, writers[history]));
             block.output.inspect(|&(history, _)| writers[history] += 1);
         }
         for ((history, source), writers) in histories.iter_mut().zip(&self.sources).zip(writers) {

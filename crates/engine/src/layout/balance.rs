@@ -92,7 +92,7 @@ impl EngineLayout {
         edges.windows(2).filter(|ends| ends[0] < ends[1]).map(|ends| part(ends[0]..ends[1])).collect()
     }
 
-    fn storing_ns(&self, block: &BlockLayout) -> f64 {
+    pub(super) fn storing_ns(&self, block: &BlockLayout) -> f64 {
         // The synapses of a new patch are all drawn once, if only to count them.
         let stored = self
             .inputs_onto(block)

@@ -7,6 +7,7 @@ mod balance;
 mod cost;
 mod cost_model;
 mod cut;
+mod joining;
 mod memory;
 mod prices;
 mod storing;

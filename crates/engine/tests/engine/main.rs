@@ -21,6 +21,7 @@ mod passes;
 mod plasticity;
 mod poisson;
 mod reference;
+mod replaying;
 mod rows;
 mod rules;
 mod saving;

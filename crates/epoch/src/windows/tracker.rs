@@ -114,9 +114,14 @@ impl WindowTracker {
         RankOutput { step, states, in_flight, ..RankOutput::default() }
     }
 
+    /// The step at which neurons are to be handed over, once that is agreed.
+    pub fn handover_at(&self) -> Option<Step> {
+        self.schedule.awaits_handover.then_some(self.schedule.limit)
+    }
+
     /// Says once that a rank which has taken `step` has to hand over its output so far, since a handover follows.
     pub fn pauses_at(&mut self, step: Step) -> bool {
-        let is_there = self.schedule.awaits_handover && step == self.schedule.limit;
+        let is_there = self.handover_at() == Some(step);
         is_there && step > self.start && !self.ends_at(step) && self.paused_at.replace(step) != Some(step)
     }
 

@@ -109,7 +109,7 @@ pub struct KeptSpikes {
     to_publish: Playback,
     to_feed: Playback,
     /// Of the steps that are being taken: the known spikes of the engine's neurons.
-    expected: Vec<Spike>,
+    expected: Fired,
     /// What the engine has received, as far as it can still be on its way where the next neurons wait.
     received: Fired,
 }
@@ -315,10 +315,15 @@ impl KeptSpikes {
             return Fired::default();
         }
         let mut fired = self.to_feed.take_through(until);
-        self.expected = fired.extract(|spike| has_neuron(&self.neurons, spike.neuron)).spikes;
-        self.expected.retain(|spike| spike.step > self.step);
+        let mut own = fired.extract(|spike| has_neuron(&self.neurons, spike.neuron));
+        self.expected = own.extract(|spike| spike.step > self.step);
         self.note_received(&fired.spikes, &fired.payloads);
         fired
+    }
+
+    /// What the engine's own neurons have to fire in those steps, if that is known.
+    pub fn expected(&self) -> Option<&Fired> {
+        self.is_replaying().then_some(&self.expected)
     }
 
     /// Keeps and publishes what the engine has `fired` in the steps through `until`, or checks it if it was known.
@@ -331,7 +336,11 @@ impl KeptSpikes {
     ) -> Result<(), Divergence> {
         let after = mem::replace(&mut self.step, until);
         if until <= self.known {
-            return if fired == self.expected { Ok(()) } else { Err(Divergence { after, through: until }) };
+            return if fired == self.expected.spikes {
+                Ok(())
+            } else {
+                Err(Divergence { after, through: until })
+            };
         }
         exchange.attach(payloads);
         if self.waiting.is_empty() {

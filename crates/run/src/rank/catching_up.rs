@@ -134,7 +134,7 @@ impl Computation {
     /// engine has yet to receive the spikes that are on their way from other neurons.
     pub fn join(&mut self, context: &RankContext) -> Result<(), Interruption> {
         context.watch.set_building(true);
-        let Setup { network, seeds, resources, .. } = &context.setup;
+        let Setup { network, resources, .. } = &context.setup;
         let (step, neurons, all) =
             (self.engine.step(), neurons_of(self.with_waiting().take(2)), self.all_neurons());
         self.flush(context, false);
@@ -146,13 +146,11 @@ impl Computation {
                 ..self.config.clone()
             },
         };
-        let mut inherited = mem::replace(&mut self.engine, waiting.engine);
-        let (tally, edited) = (inherited.tally(), inherited.network());
-        // At step 0 the state follows from the network.
-        let states = if step > 0 { inherited.save(&self.neurons) } else { Vec::new() };
-        drop(inherited);
-        let restarted = self.engine.restart(edited, *seeds, &neurons, &config, step, true);
-        let joined = restarted.and_then(|()| Ok(self.engine.load(&{ states })?));
+        let inherited = mem::replace(&mut self.engine, waiting.engine);
+        let tally = inherited.tally();
+        let steps_until_handover = self.windows.handover_at().map(|it| it.saturating_sub(step));
+        let joined =
+            self.engine.absorb(inherited, &config, steps_until_handover.unwrap_or(config.steps_left));
         joined.map_err(|error| Interruption::of_build(self.rank, &error))?;
 
         let in_flight = [self.recorder.in_flight(), waiting.recorder.in_flight()].concat();

@@ -271,6 +271,9 @@ impl<'a> Stepper<'a> {
             engine.receive_payloads(&of_waiting.payloads);
             engine.receive(&of_waiting.spikes);
         }
+        if let Some(known) = kept.expected() {
+            engine.foresee(until, &known.spikes, &known.payloads);
+        }
         let fired = recorder.advance(&mut **engine, until)?;
         stopwatch.lap(Phase::Advance, until);
         *stepped_at = stopwatch.now();
