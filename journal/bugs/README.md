@@ -447,6 +447,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The weights that a function returned could not be read](brian-weights-outlived-synapses.md)
 - [A seeded Brian task did not resume in a worker that kept objects of other tasks](brian-workers-names-followed-other-tasks.md)
 - [The workers of a Brian script all took `segment000`](brian-workers-shared-a-store.md)
+- [Unfolded synapses in a random order took minutes to build](brian-unfolded-synapses-built-slowly.md)
 
 ## Security
 

@@ -102,6 +102,8 @@ class SynapseModel:
         weights: The `min` and the `max` that `w` is kept within, as numbers or expressions of parameters.
         lazy: Whether `on_post` waits for the source's next spike, as in NEST, even if `w` is read or set.
         has_weight: `False` if `w` means nothing to a reader. It can then be neither read nor set.
+        ordered_by: A variable of the source, such as `rank_pre`, by which an ordered receptor takes the
+            spikes that were fired in one step.
         pairing_times: The parameters that are time constants of a lazy model, which then waits for ever.
         initial: The statements that set the variables at time 0. Others begin at 0.
         requires: Conditions that the parameters must meet, one on each line.
@@ -125,6 +127,7 @@ class SynapseModel:
     lazy: bool | None = None
     pairing_times: str | None = None
     has_weight: bool | None = None
+    ordered_by: str | None = None
     initial: str | None = None
     requires: str | None = None
 

@@ -130,7 +130,7 @@ class ExactScript(Writer):
         model, on_pre, on_post = self.pick(*self.pick(STATIC, LEARNING))
         model = model.replace(": U", f": {self.unit}")
         source = self.pick("P", "P", "G")
-        if (model.replace(f": {self.unit}", ": U"), on_pre, on_post) in STATIC[:-1] and self.maybe(0.3):
+        if "_pre" not in f"{on_pre}{on_post}" and self.maybe(0.3):
             source, times = f"K{name}", f"2*np.random.rand({self.size})*ms"
             arguments = f"{self.size}, np.arange({self.size}), {times}, period=2*ms, name={source!r}"
             self.add(f"{source} = SpikeGeneratorGroup({arguments})")

@@ -48,16 +48,55 @@ def test_a_script_has_brians_bits(lines: str) -> None:
     assert_same(outcome_of(text), outcome_of(text, "runtime"), is_exact=True)
 
 
-@pytest.mark.parametrize("period", ["", ", period=2*ms"])
-@pytest.mark.parametrize("code", ["g += w; v += 0.01", "g += w*(1 - g) - 0.3*g", "g = i"])
-def test_a_generators_spikes_of_one_step_act_by_their_times(code: str, period: str) -> None:
-    text = f"""{PAIR}
+TIMED = """
 K = SpikeGeneratorGroup(40, np.arange(80) % 40, (np.arange(80)//40 + 0.9*np.random.rand(80))*ms{period})
-S = Synapses(K, G, "w : 1", on_pre={code!r}); S.connect(p=0.7, n=2)
+S = Synapses(K, G, "w : 1", {pathways}); S.connect(p=0.7, n=2)
 S.w, S.delay = "rand()", "(i % 3)*0.3*ms"
 trace = StateMonitor(G, "g", True)
-run(1.5*ms); run(3*ms)"""
+"""
+PATHWAYS = {
+    "static": "on_pre='g += w; v += 0.01'",
+    "more than adding": "on_pre='g += w*(1 - g) - 0.3*g'",
+    "setting": "on_pre='g = i'",
+    "learning": "on_pre='g += w; v += w/9; w *= 1.1', on_post='w /= 3'",
+    "unfolded": "on_pre='g += w; v += w/9; w *= 1.1', on_post='w /= 3', delay=dict(post=0.2*ms)",
+}
+
+
+@pytest.mark.parametrize("period", ["", ", period=2*ms"])
+@pytest.mark.parametrize("kind", PATHWAYS)
+def test_a_generators_spikes_of_one_step_act_by_their_times(kind: str, period: str) -> None:
+    text = PAIR + TIMED.format(pathways=PATHWAYS[kind], period=period) + "run(1.5*ms); run(3*ms)"
     assert_same(outcome_of(text), outcome_of(text, "runtime"), is_exact=True)
+
+
+@pytest.mark.parametrize("change", ["K.set_spikes([], []*ms)", "K.active = False"])
+@pytest.mark.parametrize("kind", ["more than adding", "learning", "unfolded"])
+def test_they_keep_that_order_when_the_generator_no_longer_has_them(kind: str, change: str) -> None:
+    text = PAIR + TIMED.format(pathways=PATHWAYS[kind], period="")
+    text += f"run(2*ms); {change}; run(0.1*ms); run(1*ms)"
+    assert_same(outcome_of(text), outcome_of(text, "runtime"), is_exact=True)
+
+
+def test_synapses_that_learn_break_a_tie_with_the_threshold_as_in_brian() -> None:
+    ours = assert_as_in_brian("""
+        P = SpikeGeneratorGroup(3, [0, 1, 2], [0.04, 0.02, 0]*ms)
+        G = NeuronGroup(1, "v : 1", threshold="v > 0.6", reset="v = 0")
+        S = Synapses(P, G, "w : 1", on_pre="v += w; w *= 2"); S.connect(); S.w = [0.1, 0.2, 0.3]
+        M = SpikeMonitor(G); run(1*ms)""")
+    assert ours["G.v"] == 0.3 + 0.2 + 0.1
+
+
+def test_unfolded_synapses_in_a_random_order_need_no_more_projections_than_sorted_ones() -> None:
+    def projections(sources: str) -> int:
+        text = f"""{PAIR}
+S = Synapses(P, G, "w : 1", {PATHWAYS["unfolded"]}); S.connect(i={sources}, j=0); S.w = "rand()"
+run(3*ms)"""
+        brians = outcome_of(text, "runtime")
+        assert_same(outcome_of(text), brians, is_exact=True)
+        return len(brian2.get_device().results.model._tree["projections"])
+
+    assert projections("np.random.randint(0, 10, 300)") == projections("np.arange(300) // 30")
 
 
 @pytest.mark.parametrize("long_ago", [-10, -2])

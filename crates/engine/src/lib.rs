@@ -24,6 +24,7 @@ mod limits;
 mod lock;
 mod neurons;
 mod ordered;
+mod ordered_spikes;
 mod short_term;
 mod sums;
 mod sync;

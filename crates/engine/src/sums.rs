@@ -1,11 +1,12 @@
 //! Synaptic input, summed in fixed point so that the order of arrival cannot change a bit.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use ranvier_model::{NeuronId, Receptor, Step};
+use ranvier_model::Receptor;
 use ranvier_wiring::MOST_NEURONS;
+
+use crate::ordered_spikes::OrderedSpikes;
 
 /// With at most one event for so many neurons, going to their targets is quicker than going through all sums.
 const NEURONS_FOR_AN_EVENT: usize = 8;
@@ -21,24 +22,6 @@ pub struct Destination {
     pub first_place: usize,
 }
 
-/// A spike for an [ordered receptor](ranvier_equations::Definition::ordered_receptors) of the neuron at a `place` in a block.
-#[derive(Clone, Copy)]
-pub struct OrderedSpike {
-    pub place: u32,
-    pub receptor: u32,
-    pub delay: Step,
-    pub source: NeuronId,
-    pub weight: f64,
-}
-
-impl OrderedSpike {
-    /// Orders those that reach a neuron in one step. The one with the longest delay was fired first.
-    #[inline(always)]
-    pub fn turn(&self) -> (u32, Reverse<Step>, NeuronId) {
-        (self.receptor, Reverse(self.delay), self.source)
-    }
-}
-
 /// The input of one block in one step: a count of quanta for each receptor and neuron.
 #[derive(Default)]
 pub struct Sums {
@@ -49,8 +32,8 @@ pub struct Sums {
     receptors: usize,
     /// For each receptor, the places that were added to, and whether those are all. They are listed while they are few.
     added: Vec<(Vec<u32>, bool)>,
-    /// The spikes that bring ordered receptors a weight of their own. The sums count them too.
-    pub(crate) ordered: Vec<OrderedSpike>,
+    /// For each receptor, the spikes that bring it a weight of their own because it is ordered.
+    pub(crate) ordered: Vec<OrderedSpikes>,
     /// The synaptic events that were added, with the early ones.
     pub events: u64,
     /// The input with a delay of 0, which acts at the beginning of the step. It is all zeros unless it `has_early`.
@@ -128,6 +111,19 @@ impl Sums {
         (sums, are_all.then(|| added.iter().map(|&place| place as usize)))
     }
 
+    /// Whether nothing was added to a receptor's sums.
+    #[inline(always)]
+    pub(crate) fn is_untouched(&self, receptor: usize) -> bool {
+        matches!(&self.added[receptor], (added, true) if added.is_empty())
+    }
+
+    /// Call when a receptor's sums are all zero again, and its ordered spikes have acted.
+    pub(crate) fn note_taken(&mut self, receptor: usize) {
+        self.added[receptor].0.clear();
+        self.added[receptor].1 = true;
+        self.ordered[receptor].clear();
+    }
+
     /// Lets `add` put events into the sums of the input with a delay of 0.
     pub(crate) fn add_early(&mut self, add: impl FnOnce(&mut Self)) {
         let early = self.early.get_or_insert_default();
@@ -151,6 +147,7 @@ impl Sums {
             (SumsPool::stride(neurons), neurons, receptors, 0);
         self.lines.resize(self.lines.len().max(receptors * self.stride / 8), CacheLine([0; 8]));
         self.added.resize_with(self.added.len().max(receptors), Default::default);
+        self.ordered.resize_with(self.added.len(), Default::default);
         for (added, are_all) in &mut self.added {
             added.clear();
             *are_all = true;
@@ -159,7 +156,7 @@ impl Sums {
 
     pub(crate) fn clear(&mut self) {
         self.lines.fill(CacheLine([0; 8]));
-        self.ordered.clear();
+        self.ordered.iter_mut().for_each(OrderedSpikes::clear);
         self.take_early().into_iter().for_each(Self::clear);
     }
 

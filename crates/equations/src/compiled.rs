@@ -34,6 +34,8 @@ pub struct Compiled {
     pub per_spike_receptors: Vec<usize>,
     /// Those among them that are [ordered](Definition::ordered_receptors). Their sums count the spikes, whose weights may differ.
     pub ordered_receptors: Vec<usize>,
+    /// All that some of those do, in order. The caller has to do it ahead of the `step`, which ignores their input.
+    pub additions: Vec<Addition>,
     /// The variables, and then the subexpressions that follow from the state and the parameters.
     pub recordables: Vec<Recordable>,
     /// What the parameters must meet.
@@ -46,6 +48,21 @@ pub struct Compiled {
     pub step: StepRoutine,
     /// Runs the receptors' statements at the beginning of a step, for spikes with a delay of 0. No neuron fires in it.
     pub early_input: StepRoutine,
+}
+
+/// What each spike at an ordered receptor adds to a variable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Addition {
+    /// The number of that receptor.
+    pub receptor: usize,
+    /// The place of that variable in the state.
+    pub variable: usize,
+    /// Gives the amount from the same slots as a [`Recordable`], with the time at which the step begins. The receptor changes none of them.
+    pub factor: Routine,
+    /// Whether that is multiplied by the spike's weight.
+    pub is_weighted: bool,
+    /// Another variable. Where that is 0, nothing is added. The factor then often is the same for all neurons.
+    pub switch: Option<usize>,
 }
 
 /// A quantity that can be recorded.
@@ -84,7 +101,8 @@ impl Definition {
     /// Compiles the model for one population, or reports the first thing that is wrong with it.
     pub fn compile(&self, usage: Usage) -> Result<Compiled> {
         let graph = &mut Graph::default();
-        let system = System::new(graph, self, usage)?;
+        let mut system = System::new(graph, self, usage)?;
+        let additions = step::take_out_additions(graph, &mut system);
         let SymbolicStep { programs: step, hidden, decays } = step::programs(graph, &system, self, usage)?;
 
         // These depend on something that is gone when the step is over.
@@ -95,11 +113,20 @@ impl Definition {
         let early_input = step::early_input(graph, &system, system.variables.len() + hidden.len());
         let mut programs = [step, early_input].concat();
         programs.extend(named.iter().map(|&&(.., value)| vec![(Slot::Result, value)]));
+        programs.extend(additions.iter().map(|it| vec![(Slot::Result, it.factor)]));
         let derived = codegen::hoist(graph, &mut programs);
         let initial = initial_state(graph, &system, usage, &hidden);
 
         let (step, others) = programs.split_at(step::PROGRAMS);
         let (early_input, observations) = others.split_at(step::PROGRAMS);
+        let additions =
+            additions.iter().zip(observations[named.len()..].chunks(1)).map(|(it, program)| Addition {
+                receptor: it.receptor,
+                variable: it.variable,
+                factor: codegen::routine(graph, program),
+                is_weighted: it.is_weighted,
+                switch: it.switch,
+            });
         let recordables = named.iter().zip(observations.chunks(1)).map(|((name, unit, _), program)| {
             Recordable { name: name.clone(), unit: unit.clone(), routine: codegen::routine(graph, program) }
         });
@@ -125,6 +152,7 @@ impl Definition {
             ordered_receptors: (0..system.receptors.len())
                 .filter(|&nth| system.receptors[nth].is_ordered)
                 .collect(),
+            additions: additions.collect(),
             recordables: recordables.collect(),
             requirements: requirements.collect(),
             derive: codegen::derivation(graph, derived, usage.dt_ms),

@@ -21,8 +21,8 @@ pub struct Definition {
     pub receptors: Vec<(String, String)>,
     /// The names of those that take each weight as it was passed on, one after the other: by the time at which the spikes
     /// were fired, and then by their sources.
-    // Gives the bits of Brian's additions, for weights of any size. No receptor is so by default, since a sum is several
-    // times quicker. Name one where a result may hang on the last bit (journal/ordered-receptors.md).
+    // Gives the bits of Brian's additions, for weights of any size. No receptor is so by default, since a sum is
+    // quicker. Name one where a result may hang on the last bit (journal/ordered-receptors.md).
     pub ordered_receptors: Vec<String>,
     /// Whether a variable that decays stays above 0 for as long as it is a normal number, and not just down to 1e-50.
     // Gives Brian's answer for `g > 0` and `log(g)` after a long silence. It is off because subnormal numbers are slow on

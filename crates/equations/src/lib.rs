@@ -28,7 +28,7 @@ mod syntax;
 mod system;
 mod units;
 
-pub use compiled::{Compiled, Recordable, Requirement};
+pub use compiled::{Addition, Compiled, Recordable, Requirement};
 pub use definition::{Declaration, Definition, Parameter, SampledFunction, SolverMethod, Usage};
 pub use dimensions::{Dimensions, KnownUnits};
 pub use error::{DefinitionError, DefinitionPart, misspelt_name, pasted_character};

@@ -117,6 +117,7 @@ impl SynapseEquations {
             post_update,
             post_event,
             post_delays,
+            ordered_by: _,
             initial,
             bounds: [min, max],
             is_lazy: _,

@@ -55,6 +55,7 @@ pub(crate) const SYNAPSE_MODEL: Keys = &[
     "lazy",
     "pairing_times",
     "has_weight",
+    "ordered_by",
     "weights",
     "initial",
     "requires",

@@ -28,7 +28,7 @@ class Queue:
 
     Attributes:
         spikes: A row for each spike, with its age in steps and its neuron, in ascending order.
-        order: If a generator fired them, such rows for all its spikes of those steps, in Brian's order.
+        order: Such rows for all spikes of those steps in Brian's order, if that is not by their neurons.
         fingerprint: That of the pathway's wiring when they were fired.
     """
 

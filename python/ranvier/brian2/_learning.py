@@ -90,6 +90,7 @@ class LearningRule:
         self.before, after = ([it for it in events if it.prepost == side] for side in ("pre", "post"))
         self._sides = sides_of_traces(events, wiring, schedule)
         self._on_pre = self._statements(self.before, 0)
+        self._ordered_by = source.ordered_by() if self.passed else None
         self._on_post = self._statements(after, -self._dendritic_steps)
         passes = [it for it in self.tasks if it not in events]
         self._update = self._statements(
@@ -134,6 +135,7 @@ class LearningRule:
         }
         parts: dict[str, Any] = {key: "\n".join(it) for key, it in lines.items()}
         parts |= {"periodic": self._periodic, "params": self.program.params | dict.fromkeys(given, 0)}
+        parts |= {"ordered_by": self._ordered_by}
         # The sums of the target have room for all that may go to them, and should spare their digits.
         parts |= {} if self.passed else {"weights": {"min": -1, "max": 1}}
         return SynapseModel(

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from ranvier.brian2._code import ALL, clock_of
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator
+from ranvier.brian2._given_spikes import GivenSpikes, trains
 from ranvier.brian2._integers import as_type, lose_bits
 from ranvier.brian2._links import Link
 from ranvier.brian2._names import name_in_model
@@ -29,6 +30,9 @@ from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled
 
 Indices = NDArray[np.int64]
+
+# The turn of the given spike that a neuron fires in this step, or 0.
+_PROMPTED = variable("prompted")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -65,7 +69,7 @@ class Population:
     Attributes:
         state: The engine's name for each of the group's arrays that it holds as a variable.
         fixed: The arrays whose present values are built into the model.
-        given_spikes: Pairs of the engine's step indices and the neurons that have to fire then.
+        given_spikes: Those that it has to fire, whatever its threshold says.
         generator: What gives it its spikes, if it is a `SpikeGeneratorGroup`.
         links: The projections that bring it the values of other populations.
     """
@@ -78,7 +82,7 @@ class Population:
         self.program.equations.append("index = t_in_timesteps : 1 (constant over dt)")
         self.state: dict[Any, str] = {}
         self.fixed: set[Any] = set()
-        self.given_spikes: list[tuple[Indices, Indices]] = []
+        self.given_spikes = GivenSpikes(timeline)
         self.keeps_spikes, self._population_of = False, population_of
         self.links: list[Link] = []
         self.generator: Any = None
@@ -145,6 +149,18 @@ class Population:
         if purpose not in self._helpers:
             self._helpers[purpose] = self.program.declare(f"helper{len(self._helpers)}")
         return self._helpers[purpose]
+
+    def ordered_by(self) -> str | None:
+        """Return that of a synapse model which begins here, if the neurons' order is not Brian's.
+
+        Call it once all given spikes are known, and before `add_to`.
+        """
+        return f"{self.show('turn', _PROMPTED).text}_pre" if self.given_spikes.are_mixed else None
+
+    def show(self, purpose: object, value: Term) -> Term:
+        """Return a helper that holds a value after each step."""
+        self._values[self.helper(purpose).text] = value
+        return self.helper(purpose)
 
     def add_receptor(self, statements: str, *, is_ordered: bool = False) -> str:
         """Add one that acts after those so far, and return its name."""
@@ -236,20 +252,24 @@ class Population:
 
     def add_to(self, model: Model) -> None:
         """Add the population."""
-        indices, neurons = self.all_given_spikes()
+        indices, neurons = self.given_spikes.indices, self.given_spikes.neurons
         if len(indices) and self._is_passive():
-            trains = self.trains(indices, neurons, self.size)
-            model.add_spike_source(self.name, trains, record_spikes=self.keeps_spikes)
+            times = trains(indices, neurons, self.size, model.dt)
+            model.add_spike_source(self.name, times, record_spikes=self.keeps_spikes)
             return
         receptors = dict(self._receptors)
         conditions = [self._fires.text] if self._fires else []
         if len(indices):
-            conditions.append(f"{self.program.declare('prompted').text} != 0")
+            conditions.append(f"{self.program.declare(_PROMPTED.text).text} != 0")
             receptors["prompt"] = "prompted += weight"
         if not self.state:
             self.program.declare("unused")
         update = self.program.assignments(self._values)
         initial = {name: self.values_of(array) for array, name in self.state.items()}
+        if (is_first := indices == 0).any():
+            initial[_PROMPTED.text] = np.bincount(
+                neurons[is_first], self.given_spikes.turns[is_first], self.size
+            )
         huge = [name for name, it in initial.items() if unit_for(it) != 1]
         setting = [f"{it} = {self.parameter(np.atleast_1d(initial.pop(it))).text}" for it in huge]
         first_rows = {
@@ -277,14 +297,20 @@ class Population:
         """Add its links, and the source that prompts its given spikes, once the model has all populations."""
         for link in self.links:
             link.add_to(model)
-        indices, neurons = self.all_given_spikes()
-        if len(indices) and not self._is_passive():
-            prompted, sources = np.unique(neurons, return_inverse=True)
-            source = model.add_spike_source(
-                f"{self.name} prompts", self.trains(indices - 1, sources, len(prompted)), record_spikes=False
+        given = self.given_spikes
+        # Those of the first step are in the initial state.
+        if (is_later := given.indices > 0).any() and not self._is_passive():
+            # There is a source for each neuron and turn.
+            used, sources = np.unique(
+                (given.turns * self.size + given.neurons)[is_later], return_inverse=True
             )
-            pairs = FromArrays(np.arange(len(prompted)), prompted)
-            model.connect(source, self.name, pairs, weight=1, delay=model.dt, receptor="prompt")
+            times = trains(given.indices[is_later] - 1, sources, len(used), model.dt)
+            source = model.add_spike_source(f"{self.name} prompts", times, record_spikes=False)
+            turns, prompted = np.divmod(used, self.size)
+            pairs = FromArrays(np.arange(len(used)), prompted)
+            model.connect(
+                source, self.name, pairs, weight=turns.astype(np.float64), delay=model.dt, receptor="prompt"
+            )
 
     def whole_tables(self) -> dict[str, Sampled]:
         """Return its tables by their paths in the model.
@@ -317,21 +343,9 @@ class Population:
         else:
             held[:] = values[: len(held)]
 
-    def all_given_spikes(self) -> list[Indices]:
-        """Return the step indices and the neurons of its `given_spikes`, as they were given."""
-        return [np.concatenate([np.empty(0, np.int64), *it]) for it in _unzip(self.given_spikes)]
-
     def _is_passive(self) -> bool:
         """Tell whether it does nothing but fire any given spikes."""
         return not (self._values or self._receptors or self._fires)
-
-    def trains(self, indices: Indices, neurons: Indices, size: int) -> list[list[float]]:
-        """Return the times at which each of so many sources has to fire, for spikes in these steps."""
-        order = np.argsort(neurons, kind="stable")
-        # A spike's time is rounded up to the end of its step.
-        times = ((indices[order] + 0.5) * self._timeline.dt_ms).tolist()
-        bounds = np.searchsorted(neurons[order], np.arange(size + 1)).tolist()
-        return [times[bounds[it] : bounds[it + 1]] for it in range(size)]
 
     def _fire_if(self, flag: Term, task: Task) -> None:
         may_fire = self._timeline.gate(Term("index"), self._timeline.schedule.fire_phase, task.clock)
@@ -432,7 +446,3 @@ def _within(group: Any) -> Term | None:
 def _is_event_space(array: Any) -> bool:
     """Tell whether an array lists the neurons that have had an event, with their number at its end."""
     return bool(array.name.startswith("_") and array.name.endswith("space"))
-
-
-def _unzip(pairs: list[tuple[Indices, Indices]]) -> tuple[list[Indices], list[Indices]]:
-    return [it[0] for it in pairs], [it[1] for it in pairs]

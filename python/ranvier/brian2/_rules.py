@@ -212,13 +212,6 @@ def ranks_among_equals(*columns: NDArray[Any]) -> Indices:
     return places - np.maximum.accumulate(np.where(is_new, places, 0))
 
 
-def descents_within(groups: NDArray[Any], values: NDArray[Any]) -> Indices:
-    """Return for each row how often the values have fallen within its group. The `groups` are sorted."""
-    is_new = np.diff(groups, prepend=groups[:1] - 1) != 0
-    descents = np.cumsum(np.diff(values, prepend=values[:1]) < 0)
-    return descents - np.maximum.accumulate(np.where(is_new, descents, 0))
-
-
 def checksum_of_pairs(synapses: Any) -> int:
     """Return a number that changes with who is connected to whom."""
     return _checksum(*(synapses.variables[it].get_value() for it in ("_synaptic_pre", "_synaptic_post")))

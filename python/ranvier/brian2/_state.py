@@ -159,8 +159,7 @@ class State:
         end = timeline.reached(engine.taken, phase)
         for pathway, wiring in self._translation.pathways:
             group = self._translation.populations[firing_group(pathway).name]
-            if group.generator:
-                pathway.queue.order = group.generator.recent(next_delivery, wiring.longest_delay(pathway))
+            pathway.queue.order = group.given_spikes.recent(next_delivery, wiring.longest_delay(pathway))
             if group.keeps_spikes:
                 # Earlier spikes of the group may have been repeated only for another pathway.
                 longest, queue = wiring.longest_delay(pathway), pathway.queue

@@ -19,12 +19,11 @@ from ranvier.brian2._distributions import Distribution
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._expressions import Translator, constants_of, evaluate, is_known
 from ranvier.brian2._integers import lose_bits
-from ranvier.brian2._names import name_in_model
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import WEIGHT, Receptors
 from ranvier.brian2._rules import order_by, ranks_among_equals
 from ranvier.brian2._schedule import Timeline
-from ranvier.brian2._tasks import Task, firing_group
+from ranvier.brian2._tasks import Task
 from ranvier.brian2._terms import Term, both, choice, form, number, unit_for
 from ranvier.brian2._wiring import Wiring, sender_of
 from ranvier.equations import SynapseModel
@@ -97,6 +96,8 @@ class StaticPathway:
         self._layer: NDArray[np.int64] | None = None
         self._drawn = self._drawn_weights()
         self._projections = self._translated()
+        has_weights = any(_is_list(it.weights) for it in self._projections)
+        self._ordered_by = senders.ordered_by() if has_weights else None
 
     @property
     def draws(self) -> bool:
@@ -105,38 +106,50 @@ class StaticPathway:
 
     def add_to(self, model: Model) -> None:
         """Add its projections."""
-        wiring, generator = self._wiring, self._senders.generator
-        if generator and self._layer is not None and generator.mixes_up(*self._ends()):
+        wiring, source = self._wiring, self._senders.name
+        if self._layer is not None and self._senders.given_spikes.mix_up(*self._ends()):
             problem = "Brian takes a generator's spikes of one step by their times, and two values differ"
             raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
         ticks = self._timeline.ticks(self._timeline.schedule.fire_phase, self._pathway.clock)
         for receptor, weights, chance, rows in self._projections:
             is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
-            source, senders = self._senders.name, None
-            if _is_list(weights) and generator and (stand_in := generator.stand_in(model)):
-                source, (senders, rows) = stand_in[0], _rows_of_each(stand_in[1], self._ends()[0])
-                weights, chance = weights[rows], chance[rows] if _is_list(chance) else chance
-                if not len(weights):
-                    continue
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
                 (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
             )
             keys = {"weight": weights, "delay": delays[rows] if _is_list(delays) else delays}
             keys["receptor"], place = receptor, len(model._tree["projections"])
             if _is_list(weights):
-                keys |= _carrying(weights, chance, f"static{place}", ticks)
+                keys |= self._carrying(weights, chance, f"static{place}", ticks)
             elif chance < 1:
                 keys |= {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": float(chance)}}
                 keys["stream"] = {"p_transmit": place, "ticks": list(ticks)}
             if wiring.rule and is_rule:
                 wiring.rule.connect(model, keys)
             else:
-                own, receivers = (it[rows] for it in self._ends())
-                pairs = FromArrays(own if senders is None else senders, receivers)
+                pairs = FromArrays(*(it[rows] for it in self._ends()))
                 if "stream" in keys:
                     _connecting.connect(model, source, self._population.name, pairs, keys)
                 else:
                     model.connect(source, self._population.name, pairs, **keys)
+
+    def _carrying(self, weights: Any, chance: Any, name: str, ticks: tuple[int, int]) -> dict[str, Any]:
+        """Return the keys of a projection whose synapses pass on these weights, each with some `chance`."""
+        unit, params = unit_for(weights), {}
+        senders, receivers = self._ends()
+        # The engine orders the synapses of two neurons by their `w`, but is quickest if they have only that.
+        pairs = np.sort(senders.astype(np.int64) << 32 | receivers)
+        if (pairs[1:] == pairs[:-1]).any():
+            params["amount"] = weights / unit
+        passed, initial = (
+            f"weight = {'amount' if params else 'w'} * {unit!r}",
+            1 if params else weights / unit,
+        )
+        if np.any(chance < 1):
+            params["chance"] = chance
+            passed += f" * int(rand(0, {ticks[0]}, {ticks[1]}) < chance)"
+        keys: dict[str, Any] = {"on_pre": passed, "has_weight": False, "ordered_by": self._ordered_by}
+        definition = SynapseModel(name, "w : 1", params=dict.fromkeys(params, 0) or None, **keys)
+        return {"weight": initial, "synapse_model": definition, "params": params}
 
     def _ends(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
         """Return each synapse's sender and receiver."""
@@ -418,59 +431,6 @@ class StaticPathway:
 
     def _is_fixed(self, array: Any) -> bool:
         return not clock_of(array) and array not in self._timeline.schedule.written
-
-
-class Arrivals:
-    """Tells unfolded synapses of the spikes that reach them.
-
-    Args:
-        deaf: For so many of Brian's steps it delivers nothing.
-    """
-
-    def __init__(
-        self, pathway: Task, wiring: Wiring, receptors: Receptors, timeline: Timeline, deaf: int
-    ) -> None:
-        self._pathway, self._wiring, self._stride = pathway, wiring, timeline.schedule.stride
-        synapses = receptors.population
-        arrived = synapses.helper(pathway).text
-        counts = choice(synapses.gate(pathway, deaf), number(1), number(0))
-        self._receptor = receptors.population.add_receptor(f"{arrived} += weight * {counts.text}")
-
-    def add_to(self, model: Model) -> None:
-        """Add its projection."""
-        wiring, sender = self._wiring, sender_of(self._pathway)
-        model.connect(
-            name_in_model(firing_group(self._pathway)),
-            name_in_model(wiring.synapses),
-            FromArrays(wiring.neurons(sender), np.arange(len(wiring.synapses))),
-            weight=1,
-            delay=(self._stride * wiring.delays(self._pathway) + 1) * model.dt,
-            receptor=self._receptor,
-        )
-
-
-def _rows_of_each(neurons: NDArray[np.int64], senders: NDArray[np.int32]) -> tuple[Any, Any]:
-    """Return the place among some `neurons` and the row, for each synapse whose sender one of them is."""
-    order = np.argsort(senders, kind="stable")
-    starts, ends = (np.searchsorted(senders[order], neurons, side) for side in ("left", "right"))
-    places = np.repeat(np.arange(len(neurons)), ends - starts)
-    return places, order[np.arange(len(places)) + (ends - np.cumsum(ends - starts))[places]]
-
-
-def _carrying(weights: NDArray[np.float64], chance: Any, name: str, ticks: tuple[int, int]) -> dict[str, Any]:
-    """Return the keys of a projection whose synapses pass on these weights, each with some `chance`.
-
-    The weights are a parameter, since the engine would order the synapses of two neurons by their `w`.
-    """
-    unit = unit_for(weights)
-    params, passed = {"amount": weights / unit}, f"weight = amount * {unit!r}"
-    if np.any(chance < 1):
-        params, passed = (
-            params | {"chance": chance},
-            f"{passed} * int(rand(0, {ticks[0]}, {ticks[1]}) < chance)",
-        )
-    definition = SynapseModel(name, "w : 1", params=dict.fromkeys(params, 0), on_pre=passed, has_weight=False)
-    return {"weight": 1, "synapse_model": definition, "params": params}
 
 
 def _is_list(values: Any) -> bool:

@@ -5,13 +5,12 @@ from __future__ import annotations
 import contextlib
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from functools import partial
 from typing import Any
 
 import numpy as np
 from brian2 import BrianObject, CodeRunner, Group, Quantity, SpatialNeuron, SpikeGeneratorGroup, get_device
 
-from ranvier.brian2._additions import Additions
+from ranvier.brian2._additions import Additions, Arrivals
 from ranvier.brian2._code import SOURCE, TARGET, TEMPLATES_OF_STEPS, group_at, whole_group
 from ranvier.brian2._errors import NotSupportedError, refusal
 from ranvier.brian2._generators import Generator
@@ -22,7 +21,7 @@ from ranvier.brian2._plastic import PlasticSynapses
 from ranvier.brian2._populations import Population
 from ranvier.brian2._receptors import Receptors
 from ranvier.brian2._schedule import Position, Schedule, Timeline, changed_by
-from ranvier.brian2._static import Arrivals, StaticPathway
+from ranvier.brian2._static import StaticPathway
 from ranvier.brian2._synapse_monitors import SynapseRecorder, aligning_lead
 from ranvier.brian2._tasks import (
     DELIVERIES,
@@ -115,22 +114,16 @@ class Translation:
         self.generators: list[Generator] = []
         self._projections: list[tuple[Any, StaticPathway | PlasticSynapses | Arrivals | Additions]] = []
         self._receptors: dict[str, Receptors] = {}
+        self._give_spikes(repeated)
         self._add_synapses()
         for task in schedule.in_engines_order(*Kind):
             self._add_task(task)
-        for pathway, _ in self.pathways:
-            if (group := self.populations.get(firing_group(pathway).name)) and group.generator:
-                group.generator.earlier_orders.append(pathway.queue.order)
         self.synapse_recorders: list[SynapseRecorder] = []
         for task in self._synapse_monitors:
             # A model needs a population, even if nothing else is active.
             self._population(task.host.target)
             self.synapse_recorders.append(SynapseRecorder(task, self._plastic_of(task.host), self.timeline))
         self.recorders += self.synapse_recorders
-        for name, spikes in repeated.items():
-            steps = self.timeline.first(schedule.delivery_phase) - spikes[:, 0]
-            indices = self.timeline.index(steps, schedule.delivery_phase) - 1
-            self.populations[name].given_spikes.append((indices, spikes[:, 1]))
 
         self.model = Model(f"brian2 from {self.timeline.origin_ms:.12g} ms", dt=self.timeline.dt_ms)
         self._fill_model()
@@ -207,12 +200,7 @@ class Translation:
         earliest = (
             [] if oldest_age is None else [plain.index(plain.first(delivery) - oldest_age, delivery) - 1]
         )
-        groups = [it.group(TARGET) for _, it in self.pathways]
-        groups += [it.host for it in self._schedule.of_kind(Kind.STATEMENTS, Kind.STATIC)]
         passes = self._schedule.of_kind(Kind.PASS, Kind.SUM, Kind.PROBE)
-        groups += [group_at(it.host, TARGET) for it in passes]
-        if any(isinstance(it, SpikeGeneratorGroup) for it in groups):
-            earliest.append(plain.index(plain.first(self._schedule.fire_phase), self._schedule.fire_phase))
         # A synapse's own time lags by a step, so it misses a pass before the very first.
         lead = max([int(bool(passes)), *(1 - int(it) for it in earliest)])
         lead += aligning_lead(self._synapse_monitors, replace(plain, lead=lead))
@@ -228,15 +216,24 @@ class Translation:
     def _receptors_of(self, group: Any) -> Receptors:
         return self._receptors[self._population(group).group.name]
 
+    def _give_spikes(self, repeated: dict[str, Any]) -> None:
+        """Give the populations the generators' spikes and the `repeated` ones. Synapses need their order."""
+        firings = self._schedule.in_engines_order(Kind.FIRING)
+        for task in (it for it in firings if it.codeobj.template == "spikegenerator"):
+            self.generators.append(Generator(task.runner, self._population(task.host), self.timeline))
+        groups = [it.host for it in firings] + [firing_group(it) for it, _ in self.pathways]
+        for name, group in {it.name: it for it in groups if it.name in repeated}.items():
+            orders = [it.queue.order for it, _ in self.pathways if firing_group(it).name == name]
+            self._population(group).given_spikes.repeat(repeated[name], orders)
+
     def _add_synapses(self) -> None:
         """Add the projections. Their receptors act in the order in which they are added."""
         schedule = self._schedule
         # These are left from an earlier step of Brian than the spikes that arrive with them.
         for task in schedule.in_engines_order(Kind.ADDITION):
             wiring = self._wirings[task.synapses.name]
-            additions = Additions(
-                task, wiring, self._population(wiring.synapses), self._receptors_of(task.host)
-            )
+            senders, synapses = self._population(firing_group(task.runner)), self._population(wiring.synapses)
+            additions = Additions(task, wiring, senders, synapses, self._receptors_of(task.host))
             self._projections.append((wiring.synapses, additions))
         for task, wiring in self.pathways:
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
@@ -248,9 +245,10 @@ class Translation:
                 assert plastic
                 plastic.add_receptors(task)
                 continue
-            kind = partial(StaticPathway, senders=senders) if task.kind is Kind.STATIC else Arrivals
+            kind = StaticPathway if task.kind is Kind.STATIC else Arrivals
             receptors, deaf = self._receptors_of(task.host), self._deaf.get(task.name, 0)
-            self._projections.append((wiring.synapses, kind(task, wiring, receptors, self.timeline, deaf)))
+            pathway = kind(task, wiring, receptors, self.timeline, deaf, senders)
+            self._projections.append((wiring.synapses, pathway))
         for task in schedule.of_kind(*OF_SYNAPSE_MODELS):
             self._add_synapse_model(self._wirings[task.host.name])
 
@@ -275,8 +273,6 @@ class Translation:
                 self._population(task.host).run(task)
             case Kind.THRESHOLD:
                 self._population(task.host).test_threshold(task)
-            case Kind.FIRING if task.codeobj.template == "spikegenerator":
-                self.generators.append(Generator(task.runner, self._population(task.host), self.timeline))
             case Kind.FIRING if isinstance(task.host, Relay):
                 self._population(task.host).relay(task)
             case Kind.SUM if len(group := group_at(task.host, task.end)):

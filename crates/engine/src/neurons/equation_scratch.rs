@@ -17,6 +17,8 @@ pub struct EquationScratch {
     pub rejections: usize,
     /// Those that wait in the lanes of the workspace for a full batch.
     pub gathered: Vec<u32>,
+    /// Those of an [`Addition`](ranvier_equations::Addition), for all neurons of the block.
+    pub factors: Vec<f64>,
 }
 
 /// Room for the columns of input that have to be worked out.

@@ -1,31 +1,41 @@
-//! Handing the [ordered receptors](ranvier_equations::Definition::ordered_receptors) of a block their weights, one after the other.
-
-use std::ops::Range;
+//! Handing the [ordered receptors](ranvier_equations::Definition::ordered_receptors) within a step their weights, one after the other.
 
 use ranvier_equations::Register;
 
-use crate::sums::OrderedSpike;
+use crate::ordered_spikes::Arrival;
+use crate::sums::Sums;
 
-/// Ends a list.
-const NONE: u32 = u32::MAX;
-
-/// The spikes of one step.
+/// The spikes of one step. Those of a neuron at a receptor are a linked list.
 #[derive(Default)]
 pub struct OrderedArrivals {
-    spikes: Vec<OrderedSpike>,
-    /// The spikes of a neuron are a linked list. These have its first by its place, and the one after each.
-    first: Vec<u32>,
-    next: Vec<u32>,
-    /// Those of the neurons in the registers, each neuron's in their order.
-    sorted: Vec<OrderedSpike>,
+    links: Vec<Link>,
+    /// By receptor and place.
+    lists: Vec<List>,
+    neurons: usize,
+    /// Those of the `lists` that have any.
+    used: Vec<usize>,
     waiting: Vec<Waiting>,
 }
 
-/// The spikes at one receptor of the neuron in a `lane`.
+#[derive(Clone, Copy)]
+struct Link {
+    weight: f64,
+    next: u32,
+}
+
+/// The ends of a list among the links.
+#[derive(Clone, Copy, Default)]
+struct List {
+    first: u32,
+    last: u32,
+    len: u32,
+}
+
+/// The spikes that the neuron in a `lane` has yet to be shown at one receptor.
 struct Waiting {
     lane: usize,
     registers: ReceptorRegisters,
-    spikes: Range<usize>,
+    rest: List,
 }
 
 /// Where a routine has the number of a receptor's spikes that are still to be taken, and the weight of the next.
@@ -36,19 +46,44 @@ pub struct ReceptorRegisters {
 }
 
 impl OrderedArrivals {
-    /// Takes the `spikes` for a block of so many `neurons`, and leaves none there.
-    pub fn begin(&mut self, spikes: &mut Vec<OrderedSpike>, neurons: usize) {
-        std::mem::swap(&mut self.spikes, spikes);
-        self.first.resize(self.first.len().max(neurons), NONE);
-        self.next.resize(self.spikes.len(), NONE);
-        for (at, spike) in self.spikes.iter().enumerate().rev() {
-            self.next[at] = std::mem::replace(&mut self.first[spike.place as usize], at as u32);
+    /// Takes the ordered spikes from the `sums` of so many `neurons`, and adds the `count` of the weight 1 there for each.
+    pub fn begin(&mut self, sums: &mut Sums, neurons: usize, count: i64) {
+        self.neurons = neurons;
+        for receptor in 0..sums.ordered.len() {
+            if sums.ordered[receptor].is_empty() {
+                continue;
+            }
+            let mut spikes = std::mem::take(&mut sums.ordered[receptor]);
+            self.lists.resize(self.lists.len().max(sums.ordered.len() * neurons), List::default());
+            let counts = sums.of(receptor);
+            spikes.visit(|arrivals| {
+                for &Arrival { place, weight } in arrivals {
+                    counts[place as usize] += count;
+                    self.link(receptor * neurons + place as usize, weight);
+                }
+            });
+            spikes.clear();
+            sums.ordered[receptor] = spikes;
         }
+    }
+
+    #[inline(always)]
+    fn link(&mut self, nth: usize, weight: f64) {
+        let (list, at) = (&mut self.lists[nth], self.links.len() as u32);
+        self.links.push(Link { weight, next: at });
+        if list.len == 0 {
+            list.first = at;
+            self.used.push(nth);
+        } else {
+            self.links[list.last as usize].next = at;
+        }
+        (list.last, list.len) = (at, list.len + 1);
     }
 
     /// Forgets them.
     pub fn end(&mut self) {
-        self.spikes.drain(..).for_each(|spike| self.first[spike.place as usize] = NONE);
+        self.links.clear();
+        self.used.drain(..).for_each(|nth| self.lists[nth].len = 0);
     }
 
     /// Lines up the spikes of some `neurons`, each a lane and a place. A receptor that never reads its weight has no `registers`.
@@ -57,21 +92,15 @@ impl OrderedArrivals {
         neurons: impl Iterator<Item = (usize, u32)>,
         registers: &[Option<ReceptorRegisters>],
     ) {
-        self.sorted.clear();
         self.waiting.clear();
-        for (lane, place) in neurons.take_while(|_| !self.spikes.is_empty()) {
-            let (mut start, mut at) = (self.sorted.len(), self.first[place as usize]);
-            while at != NONE {
-                self.sorted.push(self.spikes[at as usize]);
-                at = self.next[at as usize];
-            }
-            // Those that tie stay in the order of their projections and of their rows, which no layout changes.
-            self.sorted[start..].sort_by_key(OrderedSpike::turn);
-            for own in self.sorted[start..].chunk_by(|a, b| a.receptor == b.receptor) {
-                let spikes = start..start + own.len();
-                start = spikes.end;
-                let registers = registers[own[0].receptor as usize];
-                self.waiting.extend(registers.map(|registers| Waiting { lane, registers, spikes }));
+        for (lane, place) in neurons.take_while(|_| !self.links.is_empty()) {
+            for (receptor, &registers) in registers.iter().enumerate() {
+                if let Some(registers) = registers
+                    && let Some(&rest @ List { len: 1.., .. }) =
+                        self.lists.get(receptor * self.neurons + place as usize)
+                {
+                    self.waiting.push(Waiting { lane, registers, rest });
+                }
             }
         }
     }
@@ -79,12 +108,13 @@ impl OrderedArrivals {
     /// Gives each receptor of those neurons the weight of its next spike. Spikes that were only counted come first.
     #[inline]
     pub fn show_next(&mut self, registers: &mut [Register]) {
-        self.waiting.retain(|Waiting { lane, registers: own, spikes }| {
-            let left = registers[own.left].0[*lane] as usize;
-            if (1..=spikes.len()).contains(&left) {
-                registers[own.weight].0[*lane] = self.sorted[spikes.end - left].weight;
+        self.waiting.retain_mut(|Waiting { lane, registers: own, rest }| {
+            if registers[own.left].0[*lane] as u32 == rest.len {
+                let Link { weight, next } = self.links[rest.first as usize];
+                registers[own.weight].0[*lane] = weight;
+                (rest.first, rest.len) = (next, rest.len - 1);
             }
-            left > 1
+            rest.len > 0
         });
     }
 }

@@ -85,6 +85,21 @@ impl StateArrays {
         &mut bytemuck::cast_slice_mut(&mut self.batches)[variable * self.stride..][..self.stride]
     }
 
+    /// The same, with the column of an `other` variable to read.
+    #[inline(always)]
+    pub fn column_mut_beside(
+        &mut self,
+        variable: usize,
+        other: Option<usize>,
+    ) -> (&mut [f64], Option<&[f64]>) {
+        let Some(other) = other else { return (self.column_mut(variable), None) };
+        let ranges = [variable, other].map(|nth| nth * self.stride..(nth + 1) * self.stride);
+        let [own, other] = bytemuck::cast_slice_mut(&mut self.batches)
+            .get_disjoint_mut(ranges)
+            .expect("they are two variables");
+        (own, Some(other))
+    }
+
     /// These `places` of each of the first variables.
     #[inline(always)]
     pub fn columns_mut<const N: usize>(&mut self, places: &Range<usize>) -> [&mut [f64]; N] {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use proptest::test_runner::TestRunner;
-use ranvier_model::{ListColumns, Model};
+use ranvier_model::{Dynamics, ListColumns, Model};
 use serde_json::{Value as Json, json};
 
 use crate::ensemble::run_alone;
@@ -76,6 +76,93 @@ fn spikes_that_are_only_counted_keep_the_order_of_the_receptors() {
     });
     assert!(quick.iter().filter(|it| it.value.abs() > 2.0).count() > 1000);
     assert!(quick == slow);
+}
+
+#[test]
+fn additions_ahead_of_the_step_have_the_bits_of_those_within_it() {
+    let mut runner = TestRunner::deterministic();
+    // The statements of two receptors and of the update, and how many additions can go ahead.
+    let cases = [
+        (["x += weight", "x -= 0.1", ""], 2),
+        (["x = x + 0.3*weight if t > 5*ms and V_m < 2 else x", "x += V_m/7 + i/1000; y -= weight", ""], 3),
+        (
+            [
+                "x = x + weight if t > 2*ms and on else x",
+                "y = y + on/3 if on else y",
+                "on = (i + t_in_timesteps) % 3",
+            ],
+            2,
+        ),
+        (["x += weight/3", "y += 0.1", ""], 1),
+        (["x = 0.7*x + weight", "y += x", ""], 0),
+        (["x = 0.7*x + weight*y", "y += 0.1", ""], 0),
+        (["x += weight; y += x", "x += 0.1", ""], 0),
+        (["x += weight", "y += 0.1", "y += previous(x)/9"], 1),
+    ];
+    for (([a, b, update], count), indegree) in cases.into_iter().flat_map(|it| [(it, 1), (it, 200)]) {
+        let inputs = ["a", "b"].into_iter().flat_map(|receptor| {
+            let ends = json!({"receptor": receptor, "rule": {"fixed_indegree": indegree}, "delay": 1});
+            let listed = json!({"weight": {"normal": {"mean": 0, "std": 1}}, "delay": {"uniform": {"min": 0.1, "max": 1}}});
+            [with(ends.clone(), json!({"synapse_model": "static_synapse", "weight": 1})), with(ends, listed)]
+        });
+        let mut model = model(&Vec::from_iter(inputs));
+        // A differential equation keeps all input within the step.
+        let [ahead, within] = ["z : 1", "dz/dt = -z/ms : 1"].map(|last| {
+            model["neuron_models"]["own"] = json!({"equations": format!("V_m : 1\nx : 1\ny : 1\non : 1\n{last}"),
+                "receptors": {"a": a, "b": b}, "ordered_receptors": ["a", "b"],
+                "update": format!("{update}\nV_m = x + y\nx /= 3\ny /= 2")});
+            network(model.clone())
+        });
+        let counts = [&ahead, &within].map(|it| match &it.populations[1].dynamics {
+            Dynamics::Equations(model) => model.compiled.additions.len(),
+            _ => unreachable!("it has equations"),
+        });
+        assert_eq!(counts, [count, 0], "{a}, {b}");
+        let run = run_alone(&within, 1, STEPS);
+        assert!(run.samples.iter().filter(|it| it.value != 0.0).count() > 10_000);
+        assert!(run_alone(&ahead, 1, STEPS).samples == run.samples, "{a}, {b}, {indegree}");
+        if count > 1 {
+            assert_same_in_any_way(&ahead, &run, &mut runner);
+        }
+    }
+}
+
+/// The [`model`] with sources that fire together, whose spikes are ordered by this `name`.
+fn ordered_by(name: &str) -> Json {
+    let all = json!({"rule": {"fixed_indegree": 30}, "allow_multapses": false, "delay": 3,
+        "weight": {"normal": {"mean": 1, "std": 2}}});
+    let mut model = model(&[all.clone(), all]);
+    model["neuron_models"]["clock"] = json!({"equations": "rank : 1", "update": "rank = (i*t_in_timesteps) % 7 - 3", "threshold": "t_in_timesteps % 10 == 0"});
+    model["populations"][0] = json!({"name": "A", "size": SOURCES, "model": "clock"});
+    model["synapse_models"]["plain"]["ordered_by"] = json!(name);
+    model
+}
+
+#[test]
+fn a_variable_of_the_sources_can_order_the_spikes_of_a_step() {
+    let network = network(ordered_by("rank_pre"));
+    let (run, mut onto) = (run_alone(&network, 1, STEPS), BTreeMap::<_, Vec<_>>::new());
+    synapses(&network, 1).into_iter().for_each(|it| onto.entry(it.target).or_default().push(it));
+    let arrived = Vec::from_iter(run.samples.iter().filter(|it| it.step > 30 && it.step % 10 == 0));
+    assert!(arrived.len() > 10_000);
+    for sample in arrived {
+        let mut own = onto[&sample.neuron].clone();
+        own.sort_by_key(|it| (it.source * (sample.step - 30) % 7, it.source));
+        assert_eq!(sample.value, own.iter().fold(0.0, |x, it| 0.7 * x + it.weight), "{sample:?}");
+    }
+    assert_same_in_any_way(&network, &run, &mut TestRunner::deterministic());
+}
+
+#[test]
+fn what_has_no_place_in_an_order_is_refused() {
+    let problem =
+        |model| Model::from_tree(model).and_then(|it| it.check()).map(drop).unwrap_err().to_string();
+    assert!(problem(ordered_by("w")).contains("no variable of the source"));
+    let (mut summed, mut driven) = (ordered_by("rank_pre"), ordered_by("rank_pre"));
+    summed["neuron_models"]["own"] = json!({"equations": "V_m : 1", "receptors": {"x": "V_m += weight"}});
+    assert!(problem(summed).contains("pass nothing on to an ordered receptor"));
+    driven["populations"][1]["poisson"] = json!([{"rate": 10, "weight": 1}]);
+    assert!(problem(driven).contains("these events have none"));
 }
 
 #[test]

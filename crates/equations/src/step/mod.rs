@@ -1,11 +1,13 @@
 //! One step of a neuron, in NEST's order: solve the equations, add the input, run the update, test the threshold.
 
+mod additions;
 mod decay;
 mod neuron;
 mod shared;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::additions::take_out as take_out_additions;
 pub use self::decay::StepDecay;
 use self::neuron::SymbolicNeuron;
 pub use self::neuron::refractory_step_of;
@@ -112,7 +114,7 @@ pub fn programs(
         let fix = "remove this, or solve differential equations with the method rkf45";
         return TextLocation::field("reset_within_step", "").refuse("there are no substeps to reset in", fix);
     }
-    let takes_sums = system.receptors.iter().all(|receptor| !receptor.is_per_spike);
+    let takes_sums = system.receptors.iter().all(|receptor| !receptor.is_per_spike || receptor.acts_ahead);
     if definition.input_within_step && !(definition.reset_within_step && takes_sums) {
         let problem = "this needs reset_within_step, and receptors that take the sum of their weights";
         return TextLocation::field("input_within_step", "").refuse(problem, "remove it");

@@ -64,6 +64,9 @@ pub struct SynapseDefinition {
     pub post_event: String,
     /// Statements that give variables of the target the time by which the synapse sees them later still.
     pub post_delays: String,
+    /// A variable of the source, with its [suffix](OF_SOURCE). An [ordered receptor](Definition::ordered_receptors) takes the spikes
+    /// that were fired in one step by the values that it had then, and only equal ones by their sources.
+    pub ordered_by: String,
     /// Statements that set the variables at time 0.
     pub initial: String,
     /// Conditions that the parameters must meet, one on each line.
@@ -91,6 +94,8 @@ pub struct CompiledSynapse {
     pub is_read_by_on_pre: Vec<bool>,
     /// What each [`Slot::OfSource`] holds.
     pub source_variables: Vec<ReadOfSource>,
+    /// Which of those is its [`SynapseDefinition::ordered_by`].
+    pub ordered_by: Option<usize>,
     /// Whether nothing happens at any event, so that its passes are all that it does.
     pub ignores_spikes: bool,
     /// The variable of the target that `on_pre` adds to, if it names one.
@@ -170,7 +175,7 @@ pub struct TargetVariable {
 pub struct ReadOfSource {
     /// Without its suffix.
     pub name: String,
-    /// Whether `on_pre` mentions it. Its value then comes with each spike.
+    /// Whether `on_pre` or `ordered_by` mentions it. Its value then comes with each spike.
     pub is_read_by_on_pre: bool,
     /// Whether any pass does. Its value then comes in every step.
     pub is_read_by_passes: bool,
@@ -315,12 +320,18 @@ impl SynapseDefinition {
         )?;
         let read_of_source = |name: &&str| ReadOfSource {
             name: name.strip_suffix(OF_SOURCE).unwrap_or(name).to_owned(),
-            is_read_by_on_pre: dependencies.read_by_on_pre.contains(name),
+            is_read_by_on_pre: dependencies.read_by_on_pre.contains(name) || *name == self.ordered_by,
             is_read_by_passes: dependencies.in_passes.contains(name),
         };
         let is_empty =
             |(name, text)| syntax::statements(TextLocation::field(name, text)).is_ok_and(|it| it.is_empty());
+        let ordered_by = source_variables.iter().position(|&name| name == self.ordered_by);
+        if ordered_by.is_none() && !self.ordered_by.is_empty() {
+            return TextLocation::field("ordered_by", &self.ordered_by)
+                .refuse("this is no variable of the source", format!("name one, as in rank{OF_SOURCE}"));
+        }
         Ok(CompiledSynapse {
+            ordered_by,
             source_variables: source_variables.iter().map(read_of_source).collect(),
             ignores_spikes: !self.passes_on()? && self.events().into_iter().all(is_empty),
             variables,
@@ -381,7 +392,9 @@ impl SynapseDefinition {
             }
         }
         let [least, greatest] = self.bounds.each_ref().map(|bound| ("weights", bound));
-        for (name, text) in [("post_event", &self.post_event), least, greatest] {
+        for (name, text) in
+            [("post_event", &self.post_event), ("ordered_by", &self.ordered_by), least, greatest]
+        {
             let origin = TextLocation::field(name, text);
             expressions.extend(syntax::expression(origin)?.map(|it| (origin, it)));
         }

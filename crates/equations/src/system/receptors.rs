@@ -20,6 +20,8 @@ pub struct ReceptorCode {
     pub is_per_spike: bool,
     /// Whether it is among the [`Definition::ordered_receptors`].
     pub is_ordered: bool,
+    /// Whether its `statements` have been taken out of the step, as [additions](crate::Addition).
+    pub acts_ahead: bool,
 }
 
 impl ReceptorCode {
@@ -64,6 +66,7 @@ pub fn lower<'a>(scope: &mut Scope<'a, '_>, definition: &'a Definition) -> Resul
                 early_statements,
                 is_per_spike,
                 is_ordered,
+                acts_ahead: false,
             });
         }
     }

@@ -111,6 +111,12 @@ pub(super) fn check_inputs(model: Node, network: &mut Network) -> Result<()> {
                     let problem = "an NMDA receptor saturates for each source, and these events have none";
                     return table.refuse(problem, "choose another receptor, or connect neurons to this one");
                 }
+                if target.compiled.ordered_receptors.contains(&drive.receptor.index(false)) {
+                    let problem =
+                        "an ordered receptor takes spikes by their sources, and these events have none";
+                    return table
+                        .refuse(problem, "choose another receptor, or connect Poisson sources to this one");
+                }
                 check_input(table, target, drive.receptor, &drive.weight)?;
             }
         }

@@ -200,6 +200,12 @@ fn stdp(
 ) -> Result<Stdp> {
     let ends_on_ordered_receptor = matches!(&rule, StdpRule::Equations(it) if it.compiled.passes_on)
         && super::receptor::is_ordered(node, &network.populations[ends[1]].dynamics);
+    if matches!(&rule, StdpRule::Equations(it) if it.compiled.ordered_by.is_some())
+        && !ends_on_ordered_receptor
+    {
+        let fix = "remove ordered_by from their model, or choose an ordered receptor";
+        return node.refuse("these synapses have an order, but pass nothing on to an ordered receptor", fix);
+    }
     let (((min, max), is_bounded), (least, greatest)) =
         (bounds(&rule, weight, extremes.1.max(-extremes.0), ends_on_ordered_receptor), weight.extremes());
     let limit = node.optional("weight_limit", |given| match matches!(rule, StdpRule::Traces(_)) {

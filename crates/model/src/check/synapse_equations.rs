@@ -114,6 +114,7 @@ impl<'a> SynapseNode<'a> {
             post_update: text("post_update")?,
             post_event: text("post_event")?,
             post_delays: text("post_delays")?,
+            ordered_by: text("ordered_by")?,
             initial: text("initial")?,
             requires: text("requires")?,
             is_lazy: node.optional("lazy", Node::flag)?.unwrap_or(false),

@@ -2,6 +2,7 @@
 //!
 //! This file sets the neurons up and reads them. `stepping` takes their steps, with the `inputs` of a strip as columns.
 
+mod adding;
 mod inputs;
 mod stepping;
 
@@ -34,6 +35,8 @@ pub struct Programs {
     spike_count: Option<usize>,
     /// For each recordable, once it is read of whole strips.
     observations: Vec<OnceLock<Executable>>,
+    /// For each addition.
+    factors: Vec<OnceLock<Executable>>,
 }
 
 pub struct EquationNeurons {
@@ -63,6 +66,7 @@ impl Programs {
             spike_weights: model.spike_weights.clone(),
             spike_count: model.compiled.variables.iter().position(|it| *it == model.definition.spike_count),
             observations,
+            factors: model.compiled.additions.iter().map(|_| OnceLock::new()).collect(),
         })
     }
 }
@@ -214,6 +218,9 @@ impl NeuronModel for EquationNeurons {
         input: &mut StripInput,
         output: &mut StepOutput,
     ) {
+        if neurons.start == 0 {
+            self.add_ahead(state, input, &mut output.equations);
+        }
         Stepper::of_step(self).step_strip(neurons, state, input, output);
     }
 

@@ -119,8 +119,8 @@ impl<'a> Stepper<'a> {
     ) {
         let EquationScratch { workspace, inputs, silent, .. } = &mut output.equations;
         workspace.step = input.step;
-        if !input.sums.ordered.is_empty() {
-            workspace.ordered.begin(&mut input.sums.ordered, self.neurons.len);
+        if strip.start == 0 && !self.neurons.programs.compiled.ordered_receptors.is_empty() {
+            workspace.ordered.begin(input.sums, self.neurons.len, input.quantum.recip() as i64);
         }
         inputs.add_sums(self.neurons, &strip, input);
         let silent_step = self.silent_step(input).filter(|_| self.stage.silent_pauses.get().steps_left == 0);

@@ -361,6 +361,7 @@ impl OrderedInput for StdpInput {
     ) {
         let (TargetHistory { archives, decay, variables }, scratch) = (&mut *self.targets, scratch.stdp());
         scratch.places.clear();
+        let fired = if self.projections.iter().all(|it| it.only_carries_weights()) { &[] } else { fired };
         scratch.places.extend(fired.iter().map(|spike| (spike.neuron - self.neurons.start) as usize));
         variables.follow(step, read, decays, &mut scratch.places, &mut |place, name| {
             self.projections.iter_mut().for_each(|it| it.synapses.note_invalid_target(step, place, name));

@@ -132,6 +132,11 @@ impl PlasticProjection {
         })
     }
 
+    /// Whether it has a model only to bring an ordered receptor its weights. It then has no use for its targets' spikes.
+    pub fn only_carries_weights(&self) -> bool {
+        self.synapses.in_order.is_some() && self.rule.equations().is_some_and(EquationRule::ignores_targets)
+    }
+
     /// Whether what it passes on waits in this queue.
     pub fn feeds(&self, pending: &PendingEvents) -> bool {
         (pending.receptor, pending.is_early) == (self.receptor, self.synapses.are_undelayed())

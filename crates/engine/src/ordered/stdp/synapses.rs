@@ -75,10 +75,7 @@ impl PlasticSynapses {
             axonal_steps: stdp.axonal_steps,
             sees_target_at_once: stdp.axonal_steps == *delays.start(),
             passes_on: projection.passes_on(),
-            in_order: stdp.ends_on_ordered_receptor.then(|| {
-                OrderedQueue::new(listing.index, projection.receptor.index(false), listing.scale.count(1.0))
-                    .into()
-            }),
+            in_order: stdp.ends_on_ordered_receptor.then(|| OrderedQueue::new(network, listing.index).into()),
             least_value: least_value(&network.populations[projection.target].dynamics),
             counts_a_weight: listing.scale.quantum().recip(),
             passed_bounds: stdp.passed_bounds(),

@@ -4,6 +4,7 @@
 //! read into columns ─► find the pairings ─► on_post at each ─► the event's own program ─► write back, and pass on
 //! ```
 
+use ranvier_equations::Slot;
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
 use ranvier_simd::dispatch;
@@ -139,12 +140,14 @@ impl PlasticSynapses {
                 });
                 let coming = targets.coming + self.axonal_steps;
                 match &mut self.in_order {
-                    Some(queue) => queue.push(
-                        (&batch.slots, &batch.words),
-                        (&batch.fired, &batch.weights),
-                        spikes,
-                        self.input_lag.wrapping_sub(coming),
-                    ),
+                    Some(queue) => {
+                        let turn = rule
+                            .compiled
+                            .ordered_by
+                            .and_then(|it| rule.numbers.column_of(Slot::OfSource(it)));
+                        let turns = turn.map(|number| &*own.columns[number]);
+                        queue.push(batch, (spikes, turns), self.input_lag.wrapping_sub(coming));
+                    }
                     None => self.pass_on(batch, coming, pass_on),
                 }
             }

@@ -138,6 +138,13 @@ impl EquationRule {
         all.filter(|&(number, _)| number != WEIGHT && number < self.values())
     }
 
+    /// Whether nothing that its targets do concerns it.
+    pub fn ignores_targets(&self) -> bool {
+        self.compiled.events.on_post.is_none()
+            && self.compiled.target_variables.is_empty()
+            && self.numbers.target.is_empty()
+    }
+
     /// Whether the derivative of another variable reads `w`.
     pub fn is_weight_followed(&self) -> bool {
         self.compiled.is_weight_followed

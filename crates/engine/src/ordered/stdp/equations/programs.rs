@@ -140,7 +140,7 @@ impl Numbering {
         self.draws().end
     }
 
-    fn column_of(&self, slot: Slot) -> Option<usize> {
+    pub(super) fn column_of(&self, slot: Slot) -> Option<usize> {
         match slot {
             Slot::EventStep => Some(self.event_step()),
             Slot::Result => Some(self.result()),
