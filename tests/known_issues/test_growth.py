@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from .counting import bytes_read, instructions, system_calls
-from .expecting import fails, fails_with, require
+from .expecting import fails_with, require
 from .lab import RANVIER, Lab, output, python, ranvier
 from .models import assemblies, fast, firing, network
 
@@ -121,31 +121,3 @@ def test_the_record_of_a_commit_does_not_grow_with_the_machines(lab: Lab, machin
         assert machine.wait() == 0
     listed = len(json.dumps(lab.records("commit")[-1]["state"]))
     require(listed < 800, f"the list of the state takes {listed} bytes")
-
-
-@fails
-def test_weights_that_were_just_set_are_read_in_proportion() -> None:
-    """For each piece of the answer, `PlasticProjection::list` makes the assignment to all synapses again.
-
-    A script that is run again computes the answer in its own process, where that can be counted.
-    """
-
-    def work(steps: int) -> int:
-        script = python(f"""
-            import ranvier as rv
-            model = rv.Model()
-            E = model.add_population("E", 1000)
-            model.connect(E, E, rv.FixedIndegree(1000), weight=1, delay=1, synapse_model="stdp_synapse")
-            with rv.Simulation(model, "store{steps}", threads=1, progress=False) as simulation:
-                simulation.advance(1)
-                simulation.set_weights(2)
-                if {steps}:
-                    simulation.advance(0.1)
-                simulation.weights()
-                simulation.advance(1)
-        """)
-        output(*script)
-        return instructions(*script)
-
-    ratio = work(steps=0) / work(steps=1)
-    require(ratio < 1.1, f"a read before the next step takes {ratio} times the instructions of one after it")

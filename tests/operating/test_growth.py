@@ -118,3 +118,27 @@ def test_a_script_that_is_run_again_gives_the_weights_that_it_gave_the_first_tim
 
     first, order = script([]), [0, 1, 3, 2, 3, 4]
     assert script(order) == [first[it] for it in order]
+
+
+def test_weights_that_were_just_set_are_read_in_proportion() -> None:
+    """A script that is run again computes the answer in its own process, where that can be counted."""
+
+    def work(steps: int) -> int:
+        script = python(f"""
+            import ranvier as rv
+            model = rv.Model()
+            E = model.add_population("E", 1000)
+            model.connect(E, E, rv.FixedIndegree(1000), weight=1, delay=1, synapse_model="stdp_synapse")
+            with rv.Simulation(model, "store{steps}", threads=1, progress=False) as simulation:
+                simulation.advance(1)
+                simulation.set_weights(2)
+                if {steps}:
+                    simulation.advance(0.1)
+                simulation.weights()
+                simulation.advance(1)
+        """)
+        output(*script)
+        return instructions(*script)
+
+    ratio = work(steps=0) / work(steps=1)
+    assert ratio < 1.1, f"a read before the next step takes {ratio} times the instructions of one after it"

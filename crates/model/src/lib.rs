@@ -65,6 +65,7 @@ pub use ends::{End, Ends, Overlap};
 pub use equation_model::EquationModel;
 pub use error::{ErrorKind, ErrorPlace, ModelError, PathKey};
 pub use json_schema::json_schema;
+pub use list::batch::extremes;
 pub use list::{ListColumns, ListSummary, patiently};
 pub use list_id::{ConnectionList, ListContents, ListId, ValueColumn};
 pub use live::{

@@ -191,10 +191,7 @@ impl CpuEngine {
             let all = View::slice(0..targets.len() as u32, 1);
             for block in holding(&shared.blocks, targets) {
                 self.read_list((block, *index), (&all, true), |listed, weights| {
-                    let mut weights = weights.clone();
-                    // A wrong number of weights is reported when the assignment is made.
-                    _ = listed.write(new, &mut weights);
-                    range = weights.weights.into_iter().map(|it| (it, it)).chain(range).reduce(hull);
+                    range = listed.range_after(new, weights).into_iter().chain(range).reduce(hull);
                 })?;
             }
             ranges.extend(range.map(|range| (*index, range)));

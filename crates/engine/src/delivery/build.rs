@@ -344,7 +344,8 @@ impl SynapseBuilder {
         if spec.has_lines_in_rows {
             wired.weights = Arc::new(Weights::Explicit);
         } else if !spec.has_one_weight {
-            wired.weights = Arc::new(Weights::Listed(std::mem::take(&mut lines)));
+            wired.weights =
+                Arc::new(Weights::Listed(std::mem::take(&mut lines).into_iter().map(Into::into).collect()));
         }
         wired.synapses = listed.len() as u64;
         let mut numbers = 0..;

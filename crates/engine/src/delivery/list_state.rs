@@ -21,6 +21,10 @@ pub struct WeightsByTarget {
     pub weights: Vec<f64>,
 }
 
+/// The positions of the weights that have been written. The default, `None`, stands for any.
+#[derive(Default)]
+pub struct Written(pub Option<Vec<u32>>);
+
 /// The weights of one list. `None` stands for its initial ones.
 #[derive(Default)]
 pub struct ListState {
@@ -28,7 +32,9 @@ pub struct ListState {
     pub saved: Option<Arc<WeightsByTarget>>,
     /// With the assignments that have come since.
     pub present: Option<Arc<WeightsByTarget>>,
-    /// How many those are, once the present weights have been worked out.
+    /// Where the two may differ.
+    pub written: Written,
+    /// How many assignments have come, once the present weights have been worked out.
     pub applied: Option<usize>,
     /// Whether it needs saved weights that have not been loaded.
     pub is_incomplete: bool,
@@ -45,9 +51,49 @@ pub struct ListStates {
 
 impl WeightsByTarget {
     /// Where the weights of the neurons at these `places` in the block are.
-    fn span(&self, places: &Range<usize>) -> Range<usize> {
+    pub fn span(&self, places: &Range<usize>) -> Range<usize> {
         let before = |place: usize| self.lengths[..place].iter().map(|&it| it as usize).sum();
         before(places.start)..before(places.end)
+    }
+}
+
+impl Written {
+    /// Once more than one in so many have been written, it is quicker to go through all.
+    const SPARSE: usize = 16;
+
+    pub fn none() -> Self {
+        Self(Some(Vec::new()))
+    }
+
+    /// Adds a `position` among so many in `all`.
+    #[inline]
+    pub fn add(&mut self, position: u32, all: usize) {
+        self.0.take_if(|it| it.len() > all / Self::SPARSE);
+        self.0.iter_mut().for_each(|it| it.push(position));
+    }
+
+    /// Adds the `later` ones.
+    pub fn join(&mut self, later: &Self, all: usize) {
+        match &later.0 {
+            Some(positions) => positions.iter().for_each(|&position| self.add(position, all)),
+            None => self.0 = None,
+        }
+    }
+}
+
+impl ListState {
+    /// Makes the present weights the saved ones. If few have been written, both keep their memory, so that neither is copied whole.
+    fn take_step(&mut self) {
+        let Written(written) = std::mem::replace(&mut self.written, Written::none());
+        match (&mut self.saved, &self.present, written) {
+            (Some(saved), Some(present), Some(positions)) => {
+                for position in positions.into_iter().map(|it| it as usize) {
+                    Arc::make_mut(saved).weights[position] = present.weights[position];
+                }
+            }
+            _ => self.saved = self.present.clone(),
+        }
+        self.applied = self.applied.and(Some(0));
     }
 }
 
@@ -65,9 +111,7 @@ impl ListStates {
     #[inline]
     pub fn take_step(&mut self) {
         if std::mem::take(&mut self.are_ahead) {
-            for list in self.lists.values_mut() {
-                (list.saved, list.applied) = (list.present.clone(), list.applied.and(Some(0)));
-            }
+            self.lists.values_mut().for_each(ListState::take_step);
         }
     }
 
@@ -102,7 +146,7 @@ impl ListStates {
             let saved = Arc::make_mut(list.saved.get_or_insert_with(empty));
             saved.weights.splice(saved.span(&places), lists.iter().flatten().copied());
             saved.lengths.splice(places, lists.iter().map(|it| it.len() as u32));
-            (list.applied, self.are_ahead) = (None, true);
+            (list.applied, list.written, self.are_ahead) = (None, Written::default(), true);
         }
         Ok(())
     }

@@ -4,17 +4,22 @@
 //! All that sets weights comes down to [`ListedSynapses::write`].
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
-use ranvier_model::{MiscountedWeights, NeuronId, Synapse, View, WeightAssignment, chosen_rows};
+use ranvier_model::{
+    Extremes, MiscountedWeights, NeuronId, Synapse, View, WeightAssignment, chosen_rows, extremes, hull,
+};
 use ranvier_wiring::FixedPointScale;
 
 use super::list_rows::{ListRow, ListRows};
-use super::list_state::WeightsByTarget;
+use super::list_state::{WeightsByTarget, Written};
 use super::weights::Weights;
 
 /// They are by source, target, delay and initial weight, and each has the line of its number in [`Weights::Listed`].
 pub struct ListedSynapses {
     synapses: Vec<ListedSynapse>,
+    /// By the position of a weight, the number of its synapse.
+    numbers: Vec<u32>,
     /// The initial weights, by target.
     pub initial: WeightsByTarget,
     /// The block's neurons, counted from the start of their population.
@@ -33,8 +38,8 @@ struct ListedSynapse {
 }
 
 impl ListedSynapses {
-    /// With its initial weight, and with its weights before and after an assignment.
-    pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + 3 * size_of::<f64>();
+    /// With its number, its initial weight, and with its weights before and after an assignment.
+    pub const BYTES_EACH: usize = size_of::<ListedSynapse>() + size_of::<u32>() + 3 * size_of::<f64>();
 
     /// For these `synapses` onto a `block`, which are in order.
     pub fn new(synapses: &ListRows, block: &Range<NeuronId>, firsts: [NeuronId; 2]) -> Self {
@@ -52,7 +57,9 @@ impl ListedSynapses {
         };
         let (rows, mut synapses) = (synapses, Vec::with_capacity(synapses.len()));
         synapses.extend(rows.iter().map(own));
-        Self { synapses, initial, block: block.start - firsts[1]..block.end - firsts[1], firsts }
+        let mut numbers = vec![0; synapses.len()];
+        (0..).zip(&synapses).for_each(|(number, it)| numbers[it.position as usize] = number);
+        Self { synapses, numbers, initial, block: block.start - firsts[1]..block.end - firsts[1], firsts }
     }
 
     /// Whether an `assignment` may change any of their weights.
@@ -60,52 +67,68 @@ impl ListedSynapses {
         !assignment.is_range() && !assignment.targets.positions(&self.block).is_empty()
     }
 
-    /// Makes an `assignment` to their `weights`.
+    /// Makes an `assignment` to their `weights`, and adds to those that have been `written`.
     pub fn write(
         &self,
         assignment: &WeightAssignment,
         weights: &mut WeightsByTarget,
+        written: &mut Written,
     ) -> Result<(), MiscountedWeights> {
-        let (ends, sources) = ([self.synapses.first(), self.synapses.last()], &assignment.sources);
-        if sources.is_contiguous()
-            && ends.into_iter().flatten().all(|it| sources.position(it.source).is_some())
-        {
-            // All synapses of the chosen targets are meant, so their weights are visited in the order in which they lie.
-            return assignment.apply(&self.block, |visit| {
-                let mut rest = &mut weights.weights[..];
-                for (target, &length) in self.block.clone().zip(&weights.lengths) {
-                    let own = rest.split_off_mut(..length as usize).expect("the lengths add up");
-                    if assignment.targets.position(target).is_some() {
-                        own.iter_mut().for_each(|weight| visit(target, weight));
-                    }
-                }
-            });
-        }
         assignment.apply(&self.block, |visit| {
-            for it in self.chosen(&assignment.sources, &assignment.targets) {
-                visit(self.block.start + u32::from(it.place), &mut weights.weights[it.position as usize]);
-            }
+            self.visit_chosen(assignment, |target, position| {
+                visit(target, &mut weights.weights[position as usize]);
+                written.add(position, self.synapses.len());
+            })
         })
     }
 
-    /// The index of the first target with one of these `weights` that has grown beyond a `bound`, and that weight.
-    pub fn first_beyond(&self, bound: f64, weights: &WeightsByTarget) -> Option<(u32, f64)> {
-        let both = self
-            .block
-            .clone()
-            .zip(&weights.lengths)
-            .flat_map(|(target, &length)| std::iter::repeat_n(target, length as usize));
-        let mut both = both.zip(weights.weights.iter().zip(&self.initial.weights));
-        both.find(|(_, (weight, initial))| weight.abs() > bound.max(initial.abs()))
-            .map(|(target, it)| (target, *it.0))
+    /// The least and the greatest of their `weights`, if an `assignment` were made to those.
+    pub fn range_after(&self, assignment: &WeightAssignment, weights: &WeightsByTarget) -> Option<Extremes> {
+        let span = weights.span(&self.places(&assignment.targets));
+        let mut copy = weights.weights[span.clone()].to_vec();
+        // A wrong number of weights is reported when the assignment is made.
+        _ = assignment.apply(&self.block, |visit| {
+            self.visit_chosen(assignment, |target, position| {
+                visit(target, &mut copy[position as usize - span.start])
+            })
+        });
+        let parts = [&weights.weights[..span.start], &copy, &weights.weights[span.end..]];
+        parts.into_iter().filter_map(extremes).map(Extremes::from).reduce(hull)
     }
 
-    /// What delivers their spikes with these `weights`.
-    pub fn lines(&self, weights: &WeightsByTarget, scale: FixedPointScale) -> Weights {
+    /// The index of the first target with one of the `written` `weights` that has grown beyond a `bound`, and that weight.
+    pub fn first_beyond(
+        &self,
+        bound: f64,
+        weights: &WeightsByTarget,
+        written: &Written,
+    ) -> Option<(u32, f64)> {
+        let is_beyond = |&at: &usize| weights.weights[at].abs() > bound.max(self.initial.weights[at].abs());
+        let position = match &written.0 {
+            Some(positions) => positions.iter().map(|&it| it as usize).filter(is_beyond).min(),
+            None => (0..self.synapses.len()).find(is_beyond),
+        }?;
+        let place = self.synapses[self.numbers[position] as usize].place;
+        Some((self.block.start + u32::from(place), weights.weights[position]))
+    }
+
+    /// Brings the `lines` that deliver their spikes up to date with the `written` `weights`, or else gives new ones.
+    pub fn renew_lines(
+        &self,
+        lines: &Weights,
+        (weights, written): (&WeightsByTarget, &Written),
+        scale: FixedPointScale,
+    ) -> Option<Weights> {
         let line = |it: &ListedSynapse| {
             Weights::line(it.place.into(), scale.count(weights.weights[it.position as usize]))
         };
-        Weights::Listed(self.synapses.iter().map(line).collect())
+        let (Weights::Listed(lines), Some(positions)) = (lines, &written.0) else {
+            return Some(Weights::Listed(self.synapses.iter().map(|it| line(it).into()).collect()));
+        };
+        for number in positions.iter().map(|&position| self.numbers[position as usize] as usize) {
+            lines[number].store(line(&self.synapses[number]), Relaxed);
+        }
+        None
     }
 
     /// Those from some `sources` onto some `targets`, with these `weights`.
@@ -117,6 +140,32 @@ impl ListedSynapses {
             delay_steps: it.delay_steps.into(),
         };
         self.chosen(sources, targets).map(synapse).collect()
+    }
+
+    /// Shows `visit` the index of the target and the position of each synapse that an `assignment` is for.
+    fn visit_chosen(&self, assignment: &WeightAssignment, mut visit: impl FnMut(u32, u32)) {
+        let WeightAssignment { sources, targets, .. } = assignment;
+        let ends = [self.synapses.first(), self.synapses.last()];
+        if !sources.is_contiguous()
+            || ends.into_iter().flatten().any(|it| sources.position(it.source).is_none())
+        {
+            let chosen = self.chosen(sources, targets);
+            return chosen.for_each(|it| visit(self.block.start + u32::from(it.place), it.position));
+        }
+        // All synapses of the chosen targets are meant, so their weights are visited in the order in which they lie.
+        let mut start = 0;
+        for (target, &length) in self.block.clone().zip(&self.initial.lengths) {
+            if targets.position(target).is_some() {
+                (start..start + length).for_each(|position| visit(target, position));
+            }
+            start += length;
+        }
+    }
+
+    /// The places in the block from the first to the last of some `targets`.
+    fn places(&self, targets: &View) -> Range<usize> {
+        let place = |index: u32| (index.clamp(self.block.start, self.block.end) - self.block.start) as usize;
+        place(targets.span().start)..place(targets.span().end)
     }
 
     fn chosen<'a>(&'a self, sources: &'a View, targets: &'a View) -> impl Iterator<Item = &'a ListedSynapse> {

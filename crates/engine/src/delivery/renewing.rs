@@ -7,7 +7,7 @@ use ranvier_model::{Network, NeuronId, Projection, Seeds, Step, Value, WeightAss
 use ranvier_wiring::FixedPointScale;
 
 use super::list_rows::ListRows;
-use super::list_state::{ListState, ListStates, WeightsByTarget};
+use super::list_state::{ListState, ListStates, WeightsByTarget, Written};
 use super::listed::ListedSynapses;
 use super::weights::Weights;
 use super::{BlockProjection, InputSpec, SynapseBuilder};
@@ -97,6 +97,9 @@ impl SynapseBuilder {
         let (first, projection) = (network.populations[list.target].neurons.start, list.number);
         let due = list.assignments_within(now..now + 1);
         let mut has_changed = state.applied.is_none();
+        let mut written = if has_changed { Written::default() } else { Written::none() };
+        // Until all assignments have been made, any weight may differ from the saved one.
+        let mut since_step = std::mem::take(&mut state.written);
         let (unsaved, new) = match state.applied {
             Some(applied) => (Vec::new(), &due[applied..]),
             None => {
@@ -111,7 +114,7 @@ impl SynapseBuilder {
             let weights = state.present.get_or_insert_with(|| listed.initial.clone().into());
             if listed.are_reached_by(assignment) {
                 has_changed = true;
-                listed.write(assignment, Arc::make_mut(weights)).map_err(|counts| {
+                listed.write(assignment, Arc::make_mut(weights), &mut written).map_err(|counts| {
                     (now + 1, first + counts.target, FaultKind::MiscountedWeights { projection, counts })
                 })?;
             }
@@ -120,14 +123,18 @@ impl SynapseBuilder {
                 state.saved = state.present.clone();
             }
         }
+        since_step.join(&written, listed.initial.weights.len());
+        state.written = since_step;
         if has_changed {
             let weights = state.present.as_deref().unwrap_or(&listed.initial);
             // A drawn weight is a whole number of quanta, which may be a hair heavier on another scale.
-            if let Some((target, weight)) = listed.first_beyond(heaviest * (1.0 + 1e-6), weights) {
+            if let Some((target, weight)) = listed.first_beyond(heaviest * (1.0 + 1e-6), weights, &written) {
                 return Err((now + 1, first + target, FaultKind::UnforeseenWeight { projection, weight }));
             }
-            wired.weights = Arc::new(listed.lines(weights, scale));
-            self.scale(network, &wired.segment.clone(), wired);
+            if let Some(lines) = listed.renew_lines(&wired.weights, (weights, &written), scale) {
+                wired.weights = Arc::new(lines);
+                self.scale(network, &wired.segment.clone(), wired);
+            }
         }
         Ok(has_changed)
     }

@@ -9,6 +9,9 @@
 //! The weights of a list come from no distribution, and nor does one that has been scaled for its spike. Such a weight and
 //! its target are a *line*, which takes two entries. A list whose weights are read or changed has a table of lines, and their numbers as entries.
 
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use fearless_simd::Level;
 use ranvier_model::{Projection, Receptor, Value};
 use ranvier_random::{Draws, InverseCdf};
@@ -24,8 +27,8 @@ pub enum Weights {
     Drawn(InverseCdf),
     /// With what [`ComputedWeights::count`] needs.
     Computed(f64),
-    /// Each line has a count in its high bits and a target in its low ones.
-    Listed(Vec<i64>),
+    /// Each line has a count in its high bits and a target in its low ones. They are set only while the blocks are at rest.
+    Listed(Vec<AtomicI64>),
     /// Each pair of entries is such a line. Delay buffers keep pairs together, since all their parts have even lengths.
     Explicit,
 }
@@ -105,7 +108,9 @@ impl Weights {
             Self::Computed(unit) => {
                 events.for_each(|(out, &entry)| *out = line(entry, ComputedWeights::count(entry, *unit)))
             }
-            Self::Listed(lines) => events.for_each(|(out, &entry)| *out = lines[entry as usize]),
+            Self::Listed(lines) => {
+                events.for_each(|(out, &entry)| *out = lines[entry as usize].load(Relaxed))
+            }
             Self::Explicit => unreachable!("such entries come in pairs"),
         }
         &scratch.counts[..batch.len]

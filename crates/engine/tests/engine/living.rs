@@ -1,5 +1,6 @@
 //! Single edits and reads between two steps, with what each must give.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_engine::{Config, CpuEngine, Engine, values_at_start};
@@ -9,6 +10,7 @@ use ranvier_model::{
 use serde_json::{Value as Json, json};
 
 use crate::editing::{sole, with_ranges};
+use crate::edits::Dice;
 use crate::ensemble::{Member, Origin, Record, run_alone};
 use crate::{meters, network, with};
 
@@ -175,6 +177,85 @@ fn listed_and_plastic_weights_are_silenced_scaled_and_replaced() {
         };
         assert_eq!(input_after(&count_up), (vec![1.0, 2.0, 3.0, 4.0], vec![3.0, 7.0]));
     }
+}
+
+/// So many `targets` are meters, and each has a listed weight of 1 from each of so many `sources`, whose numbers come after theirs.
+fn full_list(folder: &std::path::Path, sources: u32, targets: u32) -> Living {
+    let file = folder.join("list.parquet");
+    let (source, target): (Vec<_>, Vec<_>) =
+        (0..sources * targets).map(|row| (row % sources, row / sources)).unzip();
+    ListColumns { source: &source, target: &target, weight: None, delay_ms: None }.write(&file).unwrap();
+    let times = vec![[0.0; 0]; sources as usize];
+    let cue = json!({"name": "cue", "size": sources, "model": "spike_source", "params": {"times": times}});
+    let list = json!({
+        "source": "cue", "target": "meters", "rule": {"list": file}, "weight": 1, "delay": 1,
+        "assignments": [{"time": 0, "factor": 1}],
+    });
+    Living::new(json!({"populations": [meters(targets), cue], "projections": [list]}))
+}
+
+fn between(sources: Range<u32>, targets: Range<u32>) -> SynapseChoice {
+    let [sources, targets] = [sources, targets].map(|it| Some(Vec::from_iter(Some(it))));
+    SynapseChoice { sources, targets, ..SynapseChoice::default() }
+}
+
+#[test]
+fn edits_of_few_and_of_many_listed_weights_are_read_delivered_and_saved() {
+    const SIZE: u32 = 40;
+    let (folder, mut dice) = (tempfile::tempdir().unwrap(), Dice::new(1));
+    let mut living = full_list(folder.path(), SIZE, SIZE);
+    let mut weights = [[1.0; SIZE as usize]; SIZE as usize];
+    living.advance(1);
+    for _ in 0..60 {
+        let (now, before) = (living.engine.step(), weights);
+        for _ in 0..dice.below(4) {
+            let [sources, targets] = [(); 2].map(|()| {
+                let first = dice.below(SIZE as usize) as u32;
+                if dice.one_in(3) { 0..SIZE } else { first..first + 1 }
+            });
+            let (synapses, weight) = (
+                between(SIZE + sources.start..SIZE + sources.end, targets.clone()),
+                dice.below(9) as f64 / 8.0,
+            );
+            living.edit(&Edit::SetWeights { synapses, weight }).unwrap();
+            targets.for_each(|it| {
+                weights[it as usize][sources.start as usize..sources.end as usize].fill(weight)
+            });
+        }
+        assert_eq!(living.weights(), weights.as_flattened());
+        // What is saved at the time of an assignment is still without it.
+        let states = living.engine.save(std::slice::from_ref(&(0..SIZE)));
+        let saved = states.iter().flat_map(|it| &it.columns).filter(|it| it.name.ends_with("weights"));
+        let saved = saved.flat_map(|it| it.values.as_chunks().0).map(|&it| f64::from_le_bytes(it));
+        assert_eq!(Vec::from_iter(saved), before.as_flattened());
+        let (neurons, steps) = (Vec::from_iter(0..SIZE), vec![now + 1; SIZE as usize]);
+        living.edit(&Edit::Spikes { population: 1, neurons, steps }).unwrap();
+        assert_eq!(living.advance(now + 11).get("V_m"), weights.map(|it| it.iter().sum::<f64>()));
+    }
+}
+
+/// The allocator maps each copy of so large a list anew, so that its pages can be counted.
+#[test]
+fn editing_one_weight_copies_no_list() {
+    let page_faults = || {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        status.rsplit_once(')').unwrap().1.split_whitespace().nth(7).unwrap().parse::<u64>().unwrap()
+    };
+    let (folder, size) = (tempfile::tempdir().unwrap(), 2100);
+    let mut living = full_list(folder.path(), size, size);
+    let mut faults_of = |neurons: Range<u32>| {
+        let before = page_faults();
+        for nth in neurons {
+            let synapses = between(size + nth..size + nth + 1, nth..nth + 1);
+            living.edit(&Edit::SetWeights { synapses: synapses.clone(), weight: 0.5 }).unwrap();
+            living.edit(&Edit::ScaleWeights { synapses, factors: vec![0.5] }).unwrap();
+            living.advance(nth + 1);
+        }
+        page_faults() - before
+    };
+    faults_of(0..3);
+    let (faults, pages_of_a_copy) = (faults_of(3..13), u64::from(size * size) * 8 / 4096);
+    assert!(faults < pages_of_a_copy / 2, "{faults} page faults");
 }
 
 #[test]

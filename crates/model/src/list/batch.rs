@@ -49,7 +49,7 @@ pub(super) fn bits(column: &[f64]) -> impl Iterator<Item = u64> {
 }
 
 /// The least and the greatest of a `column`, unless it is empty.
-pub(crate) fn extremes(column: &[f64]) -> Option<[f64; 2]> {
+pub fn extremes(column: &[f64]) -> Option<[f64; 2]> {
     // This turns doubles into integers of the same order and back, and integers are compared in vectors.
     let flipped = |bits: i64| bits ^ ((bits >> 63) as u64 >> 1) as i64;
     let keys = column.iter().map(|it| flipped(it.to_bits() as i64));

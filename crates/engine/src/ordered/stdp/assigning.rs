@@ -1,5 +1,7 @@
 //! The assignments to the synapses of a table. It knows nothing of how they learn.
 
+use std::ops::Range;
+
 use ranvier_model::{
     AssignedWeights, MiscountedWeights, Network, NeuronId, Projection, Stdp, Step, SynapseVariable, View,
     WeightAssignment,
@@ -51,21 +53,22 @@ impl WeightAssignments {
         numbers
     }
 
-    /// Makes it to the `values` of those synapses. An error has the neuron that it does not fit.
-    pub fn apply(
+    /// Makes it to some `synapses`, each a number and a value. They must be all that it has onto these `places`, in order. An error
+    /// has the neuron that it does not fit.
+    pub fn apply<'a>(
         &self,
         assignment: &WeightAssignment,
-        table: &SynapseTable,
-        numbers: &[usize],
-        values: &mut [f64],
+        (table, places): (&SynapseTable, &Range<usize>),
+        synapses: impl Iterator<Item = (usize, &'a mut f64)>,
     ) -> Result<(), (NeuronId, MiscountedWeights)> {
-        let indices = table.neurons.start - self.first_target..table.neurons.end - self.first_target;
+        let first = table.neurons.start - self.first_target;
+        let indices = first + places.start as u32..first + places.end as u32;
         let own_bound = self.own_bound.filter(|_| matches!(assignment.weights, AssignedWeights::Scaled(_)));
         let outcome = assignment.apply(&indices, |visit| {
-            for (&synapse, value) in numbers.iter().zip(values) {
+            for (synapse, value) in synapses {
                 // A weight may have been set beyond its own bound, as in NEST. It then grows no further.
                 let most = own_bound.map(|it| table.records.value(synapse, it).abs().max(value.abs()));
-                visit(indices.start + table.place(synapse) as u32, value);
+                visit(first + table.place(synapse) as u32, value);
                 if assignment.variable == SynapseVariable::Weight {
                     *value = value.clamp(self.bounds.0, self.bounds.1);
                     most.into_iter().for_each(|most| *value = value.clamp(-most, most));
@@ -93,11 +96,28 @@ impl WeightAssignments {
         sources: &View,
         targets: &View,
     ) -> impl Iterator<Item = (NeuronId, usize)> {
-        let (span, first) = (targets.span(), table.neurons.start - self.first_target);
-        let places = table.places_of(&(self.first_target + span.start..self.first_target + span.end));
+        let places = self.places(table, targets);
         let rows = (!places.is_empty()).then(|| table.rows_onto(places)).into_iter().flatten();
-        rows.filter(|&(source, _)| sources.position(source - self.first_source).is_some())
+        rows.filter(|&(source, _)| self.has_source(sources, source))
             .flat_map(|(source, synapses)| synapses.map(move |synapse| (source, synapse)))
-            .filter(move |&(_, synapse)| targets.position(first + table.place(synapse) as u32).is_some())
+            .filter(move |&(_, synapse)| self.has_target(targets, table, synapse))
+    }
+
+    /// The places in a `table` from the first to the last of some `targets`.
+    pub fn places(&self, table: &SynapseTable, targets: &View) -> Range<usize> {
+        let span = targets.span();
+        table.places_of(&(self.first_target + span.start..self.first_target + span.end))
+    }
+
+    /// Whether a `source` is among some `sources`.
+    #[inline]
+    pub fn has_source(&self, sources: &View, source: NeuronId) -> bool {
+        sources.position(source - self.first_source).is_some()
+    }
+
+    /// Whether a `synapse` ends on one of some `targets`.
+    #[inline]
+    pub fn has_target(&self, targets: &View, table: &SynapseTable, synapse: usize) -> bool {
+        targets.position(table.neurons.start - self.first_target + table.place(synapse) as u32).is_some()
     }
 }

@@ -40,3 +40,14 @@ pub fn as_rows(synapses: impl Iterator<Item = (NeuronId, usize)>) -> Vec<Row> {
     }
     rows
 }
+
+/// The source of each of some `rows`, with the number of each of its synapses and that one's item of the `values`.
+pub fn with_values<'a>(
+    rows: &'a [Row],
+    mut values: &'a mut [f64],
+) -> impl Iterator<Item = (NeuronId, impl Iterator<Item = (usize, &'a mut f64)>)> {
+    rows.iter().map(move |(source, synapses)| {
+        let own = values.split_off_mut(..synapses.len()).expect("each synapse has a value");
+        (*source, synapses.clone().zip(own))
+    })
+}

@@ -278,7 +278,10 @@ impl SavedSynapses {
         }
         if variable != SynapseVariable::Weight || with_assignments {
             let values = match with_assignments {
-                true => projection.assigned_values(variable, step, targets),
+                true => {
+                    let rows = Vec::from_iter(projection.synapses.table.rows());
+                    projection.assigned_values(variable, step, (&(0..neurons.len()), &rows), targets)
+                }
                 false => projection.values(variable, step, projection.synapses.table.rows(), targets),
             };
             values.into_iter().enumerate().for_each(|(synapse, value)| {

@@ -1,12 +1,14 @@
 //! Reading, setting and recording the variables of a projection's synapses, between two steps.
 
+use std::ops::Range;
+
 use ranvier_model::{ChosenPair, Step, Synapse, SynapseVariable};
 
 use super::batch::Targets;
 use super::equations::Event;
 use super::program::in_lanes;
 use super::projection::{PlasticProjection, StdpScratch};
-use super::row_groups::{Row, as_rows, in_groups};
+use super::row_groups::{Row, as_rows, in_groups, with_values};
 use super::synapses::{InvalidValue, WEIGHT};
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
@@ -82,9 +84,8 @@ impl PlasticProjection {
             let assignment = &assignments.due(now)[nth];
             let mut values =
                 Vec::from_iter(numbers.iter().map(|&synapse| synapses.table.records.value(synapse, number)));
-            if let Err((neuron, counts)) =
-                assignments.apply(assignment, &synapses.table, &numbers, &mut values)
-            {
+            let (all, chosen) = (0..synapses.table.neurons.len(), numbers.iter().copied().zip(&mut values));
+            if let Err((neuron, counts)) = assignments.apply(assignment, (&synapses.table, &all), chosen) {
                 synapses.note_fault((
                     now + 1,
                     neuron,
@@ -99,23 +100,31 @@ impl PlasticProjection {
         }
     }
 
-    /// A `variable` of all synapses, as the assignments that come after the step `now` will leave it.
+    /// A `variable` of all synapses onto some `places`, as the assignments that come after the step `now` will leave it. They are
+    /// those of the `rows`.
     pub(super) fn assigned_values(
         &self,
         variable: SynapseVariable,
         now: Step,
+        (places, rows): (&Range<usize>, &[Row]),
         targets: &TargetVariables,
     ) -> Vec<f64> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
-        let mut all = self.values(variable, now, table.rows(), targets);
-        for assignment in assignments.due(now).iter().filter(|it| it.variable == variable) {
-            let numbers = assignments.numbers(table, assignment);
-            let mut values = Vec::from_iter(numbers.iter().map(|&synapse| all[synapse]));
+        let mut values = self.values(variable, now, rows.iter().cloned(), targets);
+        let due = assignments.due(now).iter().filter(|it| it.variable == variable);
+        for assignment in due {
+            let own = assignments.places(table, &assignment.targets);
+            if own.end <= places.start || places.end <= own.start {
+                continue;
+            }
+            let chosen = with_values(rows, &mut values)
+                .filter(|(source, _)| assignments.has_source(&assignment.sources, *source))
+                .flat_map(|(_, synapses)| synapses)
+                .filter(|(synapse, _)| assignments.has_target(&assignment.targets, table, *synapse));
             // The next step reports one that does not fit.
-            _ = assignments.apply(assignment, table, &numbers, &mut values);
-            numbers.into_iter().zip(values).for_each(|(synapse, value)| all[synapse] = value);
+            _ = assignments.apply(assignment, (table, places), chosen);
         }
-        all
+        values
     }
 
     /// The `chosen` synapses after the step `now`, and after the assignments of that time if they `are_assigned`. They must have
@@ -128,15 +137,22 @@ impl PlasticProjection {
         targets: &TargetVariables,
     ) -> Vec<Synapse> {
         let (table, assignments) = (&self.synapses.table, &self.assignments);
+        if are_assigned && assignments.due(now).iter().any(|it| it.variable == chosen.variable) {
+            // An assignment may count all of a target's synapses, whatever sources are asked for.
+            let (places, mut list) = (assignments.places(table, &chosen.targets), Vec::new());
+            let rows = Vec::from_iter(table.rows_onto(places.clone()));
+            let mut values = self.assigned_values(chosen.variable, now, (&places, &rows), targets);
+            for (source, synapses) in
+                with_values(&rows, &mut values).filter(|it| assignments.has_source(&chosen.sources, it.0))
+            {
+                let own = synapses.filter(|it| assignments.has_target(&chosen.targets, table, it.0));
+                list.extend(own.map(|(number, value)| table.synapse(source, number, *value)));
+            }
+            return list;
+        }
         let synapses = Vec::from_iter(assignments.chosen(table, &chosen.sources, &chosen.targets));
-        let numbers = synapses.iter().map(|&(_, synapse)| synapse);
-        let values = if !are_assigned || assignments.due(now).iter().all(|it| it.variable != chosen.variable)
-        {
-            self.values(chosen.variable, now, as_rows(synapses.iter().copied()).into_iter(), targets)
-        } else {
-            let all = self.assigned_values(chosen.variable, now, targets);
-            numbers.map(|synapse| all[synapse]).collect()
-        };
+        let values =
+            self.values(chosen.variable, now, as_rows(synapses.iter().copied()).into_iter(), targets);
         synapses
             .iter()
             .zip(values)
