@@ -1,6 +1,7 @@
 //! A short cut for the step that nearly all neurons take: one without a spike, a further substep or a fault.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use fearless_simd::Level;
 use ranvier_jit::{Assumptions, ColumnLoop, FinishedTrace, LANES, LoopScratch, Trace, Traced};
@@ -22,7 +23,8 @@ pub struct SilentStep {
     shared_program: Program,
     /// Those registers of the step's routine whose slots are the same for all neurons.
     shared_slots: Vec<usize>,
-    trace: FinishedTrace,
+    /// It takes far more memory than the code, so it is made again for the first [`Tuning`] that needs it. Few neurons never do.
+    trace: OnceLock<FinishedTrace>,
     /// The loop that assumes nothing about the neurons. A [`Tuning`] may have a quicker one.
     code: ColumnLoop,
     /// The loop's first columns are the state. The column of any other slot is its register's number after these.
@@ -47,12 +49,30 @@ struct Value<'a> {
 impl SilentStep {
     /// `is_shared` says which slots are the same for all neurons. `None` if the step cannot become machine code on this CPU.
     pub fn new(step: &StepRoutine, is_shared: impl Fn(Slot) -> bool, level: Level) -> Option<Self> {
+        let slots = &step.0.slots;
+        let state_len = slots.iter().filter(|slot| matches!(slot, Slot::State(_))).count();
+        let shared_slots = Vec::from_iter((0..slots.len()).filter(|&it| is_shared(slots[it])));
+        let (shared_program, trace) = Self::follow(step, &shared_slots, state_len)?;
+        let code = ColumnLoop::new(&trace.with_shortcuts(&Assumptions::default()), level)?;
+        Some(Self { level, shared_program, shared_slots, trace: OnceLock::new(), code, state_len })
+    }
+
+    /// The trace of the `step` that it was made from.
+    fn trace(&self, step: &StepRoutine) -> &FinishedTrace {
+        let follow =
+            || Self::follow(step, &self.shared_slots, self.state_len).expect("it was traced before").1;
+        self.trace.get_or_init(follow)
+    }
+
+    /// Divides a `step` into the shared program and the trace of all else.
+    fn follow(
+        step: &StepRoutine,
+        shared_slots: &[usize],
+        state_len: usize,
+    ) -> Option<(Program, FinishedTrace)> {
         let (trace, routine) = (Trace::default(), &step.0);
-        let state_len = routine.slots.iter().filter(|slot| matches!(slot, Slot::State(_))).count();
         let own = |traced| Value { traced, shared: None };
         let shared = |nth: usize| Value { traced: trace.shared(nth), shared: Some(nth as u32) };
-        let shared_slots =
-            Vec::from_iter((0..routine.slots.len()).filter(|&it| is_shared(routine.slots[it])));
         let mut values = Vec::from_iter((0..routine.registers).map(|register| {
             match routine.slots.get(register) {
                 Some(&Slot::State(nth)) => own(trace.input(nth)),
@@ -94,9 +114,7 @@ impl SilentStep {
                 trace.output(nth, value.traced);
             }
         }
-        let trace = trace.finish();
-        let code = ColumnLoop::new(&trace.with_shortcuts(&Assumptions::default()), level)?;
-        Some(Self { level, shared_program, shared_slots, trace, code, state_len })
+        Some((shared_program, trace.finish()))
     }
 
     /// Whether it needs a column for the slot in this `register` of the step's routine, which is no part of the state.
@@ -137,11 +155,11 @@ impl SilentStep {
     }
 
     /// Shows a `tuning` the neurons that are about to [`run`](Self::run). They are a `part` of `all` that it is for, which begins
-    /// with a whole batch.
+    /// with a whole batch. The `step` is the one that it was made from.
     #[inline]
     pub fn show<'a>(
         &self,
-        tuning: &mut Tuning,
+        (step, tuning): (&StepRoutine, &mut Tuning),
         (part, all): (&Range<usize>, usize),
         state: impl Fn(usize) -> &'a [f64],
         input: impl Fn(usize) -> &'a [f64],
@@ -153,7 +171,7 @@ impl SilentStep {
         let column = |nth: usize| {
             &nth.checked_sub(self.state_len).map_or_else(|| state(nth), &input)[first - part.start..]
         };
-        self.trace.observe(
+        self.trace(step).observe(
             self.level,
             &column,
             &|nth| scratch.code.shared(nth),
@@ -164,8 +182,8 @@ impl SilentStep {
 
     /// Ends a step of all the `neurons` of a `tuning`, of which so many were `rejected` although they did not fire.
     #[inline]
-    pub fn end(&self, tuning: &mut Tuning, neurons: usize, rejected: usize) {
-        tuning.end_step(&self.trace, self.level, neurons, rejected);
+    pub fn end(&self, (step, tuning): (&StepRoutine, &mut Tuning), neurons: usize, rejected: usize) {
+        tuning.end_step(|| self.trace(step), self.level, neurons, rejected);
     }
 }
 

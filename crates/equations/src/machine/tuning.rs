@@ -58,7 +58,13 @@ impl Tuning {
     }
 
     /// Takes note of a step of so many `neurons`, of which some were `rejected` although they did not fire.
-    pub(super) fn end_step(&mut self, trace: &FinishedTrace, level: Level, neurons: usize, rejected: usize) {
+    pub(super) fn end_step<'a>(
+        &mut self,
+        trace: impl FnOnce() -> &'a FinishedTrace,
+        level: Level,
+        neurons: usize,
+        rejected: usize,
+    ) {
         if let Some(TunedLoop { allowed_share, credit, .. }) = &mut self.tuned {
             *credit = FORGIVEN_STEPS.min(*credit + *allowed_share - rejected as f64 / neurons as f64);
         }
@@ -80,7 +86,7 @@ impl Tuning {
                     .take()
                     .filter(|tuned| tuned.assumptions == assumptions)
                     .map(|tuned| tuned.code);
-                let code = same.or_else(|| ColumnLoop::new(&trace.with_shortcuts(&assumptions), level));
+                let code = same.or_else(|| ColumnLoop::new(&trace().with_shortcuts(&assumptions), level));
                 self.tuned =
                     code.map(|code| TunedLoop { code, assumptions, allowed_share, credit: FORGIVEN_STEPS });
                 (self.neuron_steps, self.profiles, self.watching) =

@@ -76,9 +76,9 @@ fn a_tuned_loop_rejects_what_it_has_not_seen_and_is_dropped_if_that_goes_on() {
     let mut take_step = |tuning: &mut Tuning, x: &mut [f64]| {
         let mut rejected = Vec::new();
         step.begin(|_| 0.0, &mut scratch);
-        step.show(tuning, (&(0..NEURONS), NEURONS), |_| x, |_| &[], &scratch);
+        step.show((&model.step, tuning), (&(0..NEURONS), NEURONS), |_| x, |_| &[], &scratch);
         step.run(tuning, [x].into_iter(), |_| &[], NEURONS, &mut scratch, &mut rejected);
-        step.end(tuning, NEURONS, rejected.len());
+        step.end((&model.step, tuning), NEURONS, rejected.len());
         rejected
     };
     assert!((0..300).all(|_| take_step(&mut tuning, &mut x).is_empty()));

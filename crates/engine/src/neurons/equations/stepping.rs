@@ -153,7 +153,11 @@ impl<'a> Stepper<'a> {
             && let Some(Some(silent_step)) = self.code.silent_steps[nth].get()
         {
             let needless = rejections.saturating_sub(output.fired.len());
-            silent_step.end(&mut self.stage.tunings[nth].borrow_mut(), self.neurons.len, needless);
+            silent_step.end(
+                (self.routine, &mut self.stage.tunings[nth].borrow_mut()),
+                self.neurons.len,
+                needless,
+            );
         }
     }
 
@@ -189,7 +193,7 @@ impl<'a> Stepper<'a> {
         let column_of = |register| inputs.column(self.sources(), register, &strip, input);
         let input_of = |register| inputs.column(self.sources(), register, &strip, input);
         let state_of = |variable| &state.column(variable)[strip.start..];
-        silent_step.show(tuning, (&strip, self.neurons.len), state_of, input_of, silent);
+        silent_step.show((self.routine, tuning), (&strip, self.neurons.len), state_of, input_of, silent);
         silent_step.run(tuning, state.columns_from(strip.start), column_of, strip.len(), silent, rejected);
         *rejections += rejected.len();
 
