@@ -2,7 +2,6 @@
 
 use fearless_simd::Level;
 use ranvier_simd::dispatch;
-use ranvier_simd::hints::FetchQueue;
 
 use crate::Decay;
 use crate::doubles::Doubles;
@@ -25,14 +24,13 @@ pub struct Traces<'a> {
 
 /// A rule with values for its parameters.
 ///
-/// The `weights` come in whole multiples of [`LANES`](crate::LANES). The formulas leave the way to memory idle, so a kernel
-/// meanwhile fetches some of the memory that is wanted `next`.
+/// The `weights` come in whole multiples of [`LANES`](crate::LANES).
 pub trait Kernels: Send + Sync {
     /// Changes the weights of synapses that a postsynaptic spike has reached.
-    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue);
+    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces);
 
     /// Changes the weights of synapses whose source has fired.
-    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue);
+    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces);
 }
 
 /// Applies a rule, whose formulas are for magnitudes, to weights that all have this `sign`.
@@ -43,17 +41,14 @@ pub(crate) struct Signed<R> {
 
 /// The body of a kernel, which applies the `formula` of a rule.
 macro_rules! apply {
-    ($signed:ident.$formula:ident($level:ident, $weights:ident, $traces:ident, $next:ident)) => {
+    ($signed:ident.$formula:ident($level:ident, $weights:ident, $traces:ident)) => {
         dispatch!($level, simd => {
             let (rule, sign, Traces { other, steps, decay, own_slow }) = ($signed.rule, $signed.sign, $traces);
             let (len, width) = ($weights.len(), width_of(simd));
             let spikes = other[..len].chunks_exact(width).zip(steps[..len].chunks_exact(width));
             let columns = $weights.chunks_exact_mut(width).zip(spikes).zip(own_slow[..len].chunks_exact(width));
-            let mut next = $next.trickle();
             for ((weights, (other, steps)), own_slow) in columns {
-                next.fetch(width / 8);
                 let trace = decay.after_each(simd, steps) * Doubles::load(simd, other);
-                next.fetch(width / 8);
                 let weight = Doubles::load(simd, weights).abs();
                 (rule.$formula(weight, trace, Doubles::load(simd, own_slow)) * sign).store(weights);
             }
@@ -67,11 +62,11 @@ fn width_of<S: fearless_simd::Simd>(_: S) -> usize {
 }
 
 impl<R: LearningRule> Kernels for Signed<R> {
-    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue) {
-        apply!(self.after_post(level, weights, traces, next));
+    fn after_post(&self, level: Level, weights: &mut [f64], traces: Traces) {
+        apply!(self.after_post(level, weights, traces));
     }
 
-    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces, next: &FetchQueue) {
-        apply!(self.after_pre(level, weights, traces, next));
+    fn after_pre(&self, level: Level, weights: &mut [f64], traces: Traces) {
+        apply!(self.after_pre(level, weights, traces));
     }
 }

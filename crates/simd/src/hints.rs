@@ -1,6 +1,5 @@
 //! Hints about memory. The safe twin of each is to do nothing.
 
-use std::cell::Cell;
 use std::ops::{Deref, DerefMut, Range};
 
 const CACHE_LINE: usize = 64;
@@ -43,137 +42,25 @@ impl CacheLines {
     }
 }
 
-/// Cache lines at scattered places, in the order in which they will be read.
+/// Asks for the cache lines that hold the `items` in some `spans`, none of which may be empty.
 ///
-/// A core has only a dozen or two lines on their way at a time, and stalls while it waits to ask for more. So the lines are listed
-/// first, and [trickle](Self::trickle) in during arithmetic that needs no memory. What is left when its turn comes is asked for at once.
-#[derive(Default)]
-pub struct FetchQueue {
-    /// Addresses, which are never read, and then spare room.
-    lines: Vec<usize>,
-    len: usize,
-    /// How many have been asked for, and how many may be ahead of their turn.
-    fetched: Cell<usize>,
-    limit: Cell<usize>,
-}
-
-/// Asks for the next lines of a [`FetchQueue`], a few at a time.
-pub struct Trickle<'a> {
-    queue: &'a FetchQueue,
-    lines: &'a [usize],
-}
-
-impl FetchQueue {
-    /// The CPU finds the rest of a longer span by itself.
-    const MOST_OF_A_SPAN: usize = 32;
-    /// So many lines are listed at a time, which spares most spans a branch on their length.
-    const GROUP: usize = 8;
-
-    /// Forgets all lines.
-    pub fn clear(&mut self) {
-        (self.len, self.fetched, self.limit) = Default::default();
-    }
-
-    /// The number of lines so far, which marks this place in the queue.
-    pub fn end(&self) -> usize {
-        self.len
-    }
-
-    /// Adds the lines that hold the `items` in some `spans`.
-    #[inline(always)]
-    pub fn add_spans<T>(&mut self, items: &[T], spans: impl Iterator<Item = Range<usize>>) {
-        let mut len = self.len;
-        for span in spans {
-            let [start, end] = [span.start, span.end].map(|index| items.as_ptr().wrapping_add(index).addr());
-            let (mut line, mut at) = (start / CACHE_LINE * CACHE_LINE, len);
-            len += (end - line).div_ceil(CACHE_LINE).min(Self::MOST_OF_A_SPAN);
-            self.make_room(len + Self::GROUP);
-            loop {
-                let group: [usize; Self::GROUP] = std::array::from_fn(|nth| line + nth * CACHE_LINE);
-                self.lines[at..at + Self::GROUP].copy_from_slice(&group);
-                (line, at) = (line + Self::GROUP * CACHE_LINE, at + Self::GROUP);
-                if at >= len {
-                    break;
-                }
-            }
-        }
-        self.len = len;
-    }
-
-    /// Adds the line in which each of the `items` with some `indices` begins. They need not exist.
-    #[inline(always)]
-    pub fn add_items<T>(&mut self, items: &[T], indices: impl ExactSizeIterator<Item = usize>) {
-        let start = self.len;
-        self.len += indices.len();
-        self.make_room(self.len);
-        for (line, index) in self.lines[start..].iter_mut().zip(indices) {
-            *line = items.as_ptr().wrapping_add(index).addr();
-        }
-    }
-
-    /// Takes it upon itself to fetch the lines of a `later` queue up to a `mark`.
-    pub fn take_over(&mut self, later: &Self, mark: usize) {
-        let (start, lines) = (self.len, &later.lines[later.fetched.replace(mark)..mark]);
-        self.len += lines.len();
-        self.make_room(self.len);
-        self.lines[start..self.len].copy_from_slice(lines);
-    }
-
-    #[inline(always)]
-    fn make_room(&mut self, len: usize) {
-        if self.lines.len() < len {
-            self.lines.resize(2 * len, 0);
-        }
-    }
-
-    /// Asks for all lines before a `mark` that it has not asked for yet. Those before the `limit` may trickle in from now on.
-    pub fn fetch_to(&self, mark: usize, limit: usize) {
-        let first = self.fetched.get().min(mark);
-        self.lines[first..mark].iter().for_each(|&line| prefetch_line(line));
-        self.fetched.update(|fetched| fetched.max(mark));
-        // A caller that goes through its memory again gives earlier marks.
-        self.limit.set(limit.max(self.fetched.get()));
-    }
-
-    /// Asks for all that are left.
-    pub fn fetch_all(&self) {
-        self.fetch_to(self.len, self.len);
-    }
-
-    /// For use in one loop.
-    #[inline(always)]
-    pub fn trickle(&self) -> Trickle<'_> {
-        Trickle { queue: self, lines: &self.lines[self.fetched.get()..self.limit.get()] }
-    }
-}
-
-impl Trickle<'_> {
-    /// Asks for so many lines, if as many are left.
-    #[inline(always)]
-    pub fn fetch(&mut self, count: usize) {
-        if let Some((lines, later)) = self.lines.split_at_checked(count) {
-            lines.iter().for_each(|&line| prefetch_line(line));
-            self.lines = later;
-        }
-    }
-}
-
-impl Drop for Trickle<'_> {
-    #[inline(always)]
-    fn drop(&mut self) {
-        self.queue.fetched.set(self.queue.limit.get() - self.lines.len());
-    }
-}
-
-/// Asks for the line with this `address`, and leaves it in the second cache.
+/// Scattered memory has to be asked for in such a burst. A core stalls on each request until it has found the page, and only
+/// searches that follow each other closely overlap: see `journal/fetching-in-bursts.md`.
 #[inline(always)]
-fn prefetch_line(_address: usize) {
-    #[cfg(target_arch = "x86_64")]
-    #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
-    // SAFETY: every x86-64 CPU has SSE, and a prefetch neither faults nor changes what a program sees.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(_address));
+pub fn prefetch_spans<T>(items: &[T], spans: impl Iterator<Item = Range<usize>>) {
+    /// The CPU finds the rest of a longer span by itself.
+    const MOST_BYTES: usize = 32 * CACHE_LINE;
+    for span in spans {
+        let start = items.as_ptr().wrapping_add(span.start).cast::<u8>();
+        let last = (span.end.wrapping_sub(span.start) * size_of::<T>()).wrapping_sub(1).min(MOST_BYTES);
+        // A short span needs no branch on its length.
+        prefetch_at(start);
+        prefetch_at(start.wrapping_add(last));
+        let mut offset = CACHE_LINE;
+        while offset < last {
+            prefetch_at(start.wrapping_add(offset));
+            offset += CACHE_LINE;
+        }
     }
 }
 

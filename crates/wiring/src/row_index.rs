@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_simd::hints::{self, FetchQueue};
+use ranvier_simd::hints;
 
 use crate::batch::RowBatch;
 
@@ -110,16 +110,6 @@ impl RowIndex {
         match &self.sources {
             IndexedSources::All => hints::prefetch(&self.starts, source as usize),
             IndexedSources::Bitmap(words) => hints::prefetch(words, source as usize / 32),
-            IndexedSources::Sorted(_) => {}
-        }
-    }
-
-    /// Adds that memory for each of some `sources` to a `queue`.
-    #[inline(always)]
-    pub fn queue(&self, sources: impl ExactSizeIterator<Item = u32>, queue: &mut FetchQueue) {
-        match &self.sources {
-            IndexedSources::All => queue.add_items(&self.starts, sources.map(|it| it as usize)),
-            IndexedSources::Bitmap(words) => queue.add_items(words, sources.map(|it| it as usize / 32)),
             IndexedSources::Sorted(_) => {}
         }
     }

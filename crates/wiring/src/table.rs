@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn, Step, Synapse};
-use ranvier_simd::hints::{self, FetchQueue};
+use ranvier_simd::hints;
 
 pub use self::by_target::{SLICE_LANES, TargetColumns, TargetOrder, TargetSlice};
 pub use self::records::SynapseRecords;
@@ -129,10 +129,14 @@ impl SynapseTable {
         synapses.start as usize..synapses.end as usize
     }
 
-    /// Adds the memory that [`Self::row`] will read first for each of some `sources` to a `queue`.
+    /// Asks for the memory that [`Self::row`] will read first for each of some `sources`.
     #[inline(always)]
-    pub fn queue_index(&self, sources: impl ExactSizeIterator<Item = NeuronId>, queue: &mut FetchQueue) {
-        self.rows.queue(sources.map(|source| source.wrapping_sub(self.first_source)), queue);
+    pub fn prefetch_index(&self, sources: impl Iterator<Item = NeuronId>) {
+        for source in sources.map(|it| it.wrapping_sub(self.first_source)) {
+            // A row's end may lie in the next cache line.
+            self.rows.prefetch(source);
+            self.rows.prefetch(source.wrapping_add(1));
+        }
     }
 
     /// Each source that has synapses with their numbers, in order.
@@ -243,6 +247,7 @@ impl SynapseTable {
     ) {
         self.visit_saved(places, |_, synapse, position| {
             hints::prefetch(saved, position + VALUES_A_LINE);
+            self.records.prefetch_ahead(synapse);
             saved[position] = value(&self.records, synapse).to_le_bytes()
         });
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use fearless_simd::Simd;
 use ranvier_model::Step;
-use ranvier_simd::hints::{self, FetchQueue, Prefetcher};
+use ranvier_simd::hints::{self, Prefetcher};
 use ranvier_simd::{records, transposed, unrolled};
 
 use super::by_target::{TargetColumns, TargetOrder};
@@ -250,11 +250,21 @@ impl SynapseRecords {
         }
     }
 
-    /// Adds the cache lines that hold some `runs` of synapses to a `queue`.
+    /// Asks for the cache lines that hold some `runs` of synapses.
     #[inline(always)]
-    pub fn queue(&self, runs: impl Iterator<Item = Range<usize>>, queue: &mut FetchQueue) {
+    pub fn prefetch(&self, runs: impl Iterator<Item = Range<usize>>) {
         let overlap = WORD - self.bytes_each as usize % VALUE;
-        queue.add_spans(&self.bytes, runs.map(|run| self.start(run.start)..self.start(run.end) + overlap));
+        hints::prefetch_spans(
+            &self.bytes,
+            runs.map(|run| self.start(run.start)..self.start(run.end) + overlap),
+        );
+    }
+
+    /// For a pass that has come to a `synapse`, and has so many other misses that the CPU does not fetch the records by itself.
+    #[inline(always)]
+    pub(super) fn prefetch_ahead(&self, synapse: usize) {
+        const BYTES_AHEAD: usize = 2048;
+        hints::prefetch(&self.bytes, self.start(synapse) + BYTES_AHEAD);
     }
 
     /// It will fetch the records of a `run` of synapses.

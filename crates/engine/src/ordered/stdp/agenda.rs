@@ -1,9 +1,6 @@
 //! The projections onto a block that have spikes to take before a step.
 //!
-//! The block's thread takes them as a pipeline. A spike misses the cache twice, in the index of the rows and in its row. So while one
-//! projection is computed, the first rows of the next are fetched, and the index of the one after that.
-//!
-//! It begins with the largest. Meanwhile idle threads may [help](super::helping) with the smallest.
+//! The block's thread begins with the largest. Meanwhile idle threads may [help](super::helping) with the smallest.
 
 use std::cmp::Reverse;
 
@@ -13,7 +10,6 @@ use super::StdpInput;
 use super::helping::OpenTasks;
 use super::presynaptic::PresynapticSpike;
 use super::projection::{PlasticProjection, StdpScratch};
-use super::rows::Rows;
 use super::task::{Task, TaskLists};
 use crate::ordered::pending::PendingEvents;
 
@@ -24,8 +20,6 @@ pub struct Agenda {
     due: Vec<(usize, TaskLists)>,
     tasks: Vec<Task>,
     spare: Vec<TaskLists>,
-    /// Those of the next task.
-    rows: Rows,
 }
 
 impl Agenda {
@@ -59,25 +53,12 @@ impl StdpInput {
         tasks.sort_unstable_by_key(|it| {
             Reverse((it.projection.mean_row * it.lists.spikes.len() as f64) as u64)
         });
-        // The pipeline needs two at once.
+        // The block's thread keeps the two largest.
         let lent = (tasks.len() > 2).then(|| open.offer(tasks.drain(2..), &mut self.targets, coming));
         let targets = lent.as_ref().map_or_else(|| self.targets.before(coming), |lent| lent.before(coming));
-        scratch.common.rows.memory.clear();
-        tasks.iter().for_each(|task| task.queue_index(&mut scratch.common.rows));
-        scratch.common.rows.memory.fetch_all();
-        tasks[0].find_rows(&mut agenda.rows);
-
         let mut nth = 0;
         while nth < tasks.len() {
-            let (rows, next_rows) = (&mut scratch.common.rows, &mut agenda.rows);
-            rows.memory.fetch_all();
-            std::mem::swap(rows, next_rows);
-            if let Some(next) = tasks.get(nth + 1) {
-                next.find_rows(next_rows);
-                open.peek(|task| task.queue_index(rows));
-                rows.fetch_start_of(next_rows);
-            }
-            tasks[nth].hand_spikes_to(scratch);
+            tasks[nth].begin(scratch);
             let projection = &mut tasks[nth].projection;
             let mut file = filing(&mut self.pending, projection);
             projection.transmit(&targets, scratch, &mut file);

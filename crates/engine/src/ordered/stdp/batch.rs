@@ -67,6 +67,12 @@ pub struct Targets<'a> {
 }
 
 impl PlasticSynapses {
+    /// Asks for the records of the `parts` of a batch. They lie at random in far more memory than any cache holds.
+    #[inline(never)]
+    pub(super) fn prefetch(&self, parts: &[RowPart]) {
+        self.table.records.prefetch(parts.iter().map(RowPart::synapses));
+    }
+
     /// Reads the word of the synapse in each of some `slots`, and its value with this `number`.
     #[inline(never)]
     pub(super) fn read_words(

@@ -63,15 +63,6 @@ impl OpenTasks {
         lent
     }
 
-    /// Shows the block's thread the task that it will take next, unless a helper does.
-    pub(super) fn peek(&self, show: impl FnOnce(&Task)) {
-        if self.has_any()
-            && let Some(task) = lock(&self.state).open.front()
-        {
-            show(task);
-        }
-    }
-
     /// For the block's thread.
     pub(super) fn take_first(&self) -> Option<Task> {
         self.has_any().then(|| self.take(&mut lock(&self.state), VecDeque::pop_front))?
@@ -109,11 +100,7 @@ impl OpenTasks {
         let (targets, coming) = offer.targets.clone().expect("open tasks have targets");
         drop(offer);
         let (began, scratch) = (Instant::now(), scratch.stdp());
-        scratch.common.rows.memory.clear();
-        task.queue_index(&mut scratch.common.rows);
-        scratch.common.rows.memory.fetch_all();
-        task.find_rows(&mut scratch.common.rows);
-        task.hand_spikes_to(scratch);
+        task.begin(scratch);
         let Task { projection, lists, .. } = &mut task;
         projection.transmit(&targets.before(coming), scratch, &mut |lines, buckets| {
             lists.lines.extend_from_slice(lines);

@@ -198,10 +198,14 @@ impl RecentValues {
     }
 
     /// Fills `values` with what the copies of some `slots` hold for the targets of some `words`, and replaces each slot by its age.
-    /// Many of these reads miss the cache, and the shorter this loop is, the more of those misses are under way at once.
     #[inline(never)]
     fn read_copies(&self, words: &[u32], slots: &mut [u32], values: &mut [f64]) {
         let (all_slots, all_values, neurons) = (&self.slots[..], &self.values[..], self.neurons);
+        let index_of = |copy: u32, word: u32| copy as usize * neurons + place_and_slot(word).0;
+        // Many of the reads miss the cache, and a core has far more requests under way at once than reads.
+        for (&slot, &word) in slots.iter().zip(words) {
+            hints::prefetch(all_values, index_of(all_slots[slot as usize].copy, word));
+        }
         let mut read = 0;
         // The synapses of a projection with one delay come in long runs with the same slot.
         while let Some(&first) = slots.get(read)
@@ -218,7 +222,7 @@ impl RecentValues {
         }
         for ((value, slot), &word) in values[read..].iter_mut().zip(&mut slots[read..]).zip(&words[read..]) {
             let StepSlot { copy, age } = all_slots[*slot as usize];
-            (*value, *slot) = (all_values[copy as usize * neurons + place_and_slot(word).0], age);
+            (*value, *slot) = (all_values[index_of(copy, word)], age);
         }
     }
 

@@ -1,7 +1,4 @@
 //! The rows that some spikes reach, on their way from memory into batches and back.
-//!
-//! Rows lie at random in far more memory than any cache holds. So their cache lines are listed when they are found, and those of the
-//! next batch are fetched while a rule computes the present one.
 
 use std::ops::Range;
 
@@ -9,7 +6,6 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
-use ranvier_simd::hints::FetchQueue;
 use ranvier_simd::{Aligned, LANES};
 use ranvier_wiring::SynapseTable;
 
@@ -55,10 +51,6 @@ pub struct Rows {
     parts: Vec<RowPart>,
     /// Where each batch begins in the `parts`, and where the last ends.
     cuts: Vec<usize>,
-    /// Their cache lines, and after those any that will be needed next.
-    pub memory: FetchQueue,
-    /// Where each batch ends in that.
-    marks: Vec<usize>,
     /// The slots that the last batch has left.
     room: usize,
     /// Those that a new one has.
@@ -83,6 +75,7 @@ pub struct Words {
 impl Rows {
     /// Finds the rows of these `spikes`, which are in order of their steps.
     pub fn find(&mut self, table: &SynapseTable, spikes: &[PresynapticSpike]) {
+        table.prefetch_index(spikes.iter().map(|spike| spike.source));
         // No branch depends on what this loop reads, so its misses overlap.
         self.whole.resize(self.whole.len().max(spikes.len()), RowPart { first: 0, len: 0, spike: 0 });
         let (mut count, mut synapses) = (0, 0);
@@ -110,7 +103,7 @@ impl Rows {
             self.add(row);
             first_step = if self.cuts.len() > batches { spike.step } else { first_step };
         }
-        self.finish(table);
+        self.cuts.push(self.parts.len());
     }
 
     /// Takes these `runs` of synapses for its rows. Each belongs to the spike with its own index.
@@ -119,20 +112,12 @@ impl Rows {
         for (spike, run) in (0..).zip(runs) {
             self.add(RowPart { first: run.start as u32, len: run.len() as u32, spike });
         }
-        self.finish(table);
+        self.cuts.push(self.parts.len());
     }
 
-    /// The parts of each batch. Its memory has been asked for when it comes, and that of the next may trickle in.
+    /// The parts of each batch.
     pub fn batches(&self) -> impl Iterator<Item = &[RowPart]> {
-        self.cuts.windows(2).zip(&self.marks).enumerate().map(|(nth, (cuts, &mark))| {
-            self.memory.fetch_to(mark, self.marks.get(nth + 2).copied().unwrap_or(self.memory.end()));
-            &self.parts[cuts[0]..cuts[1]]
-        })
-    }
-
-    /// Has the first batch of some `later` rows fetched along with its own last one.
-    pub fn fetch_start_of(&mut self, later: &Self) {
-        self.memory.take_over(&later.memory, later.marks.first().copied().unwrap_or(0));
+        self.cuts.windows(2).map(|cuts| &self.parts[cuts[0]..cuts[1]])
     }
 
     fn clear(&mut self, table: &SynapseTable) {
@@ -154,17 +139,6 @@ impl Rows {
             let len = row.len.min(self.room as u32);
             self.parts.push(RowPart { len, ..row });
             (row.first, row.len, self.room) = (row.first + len, row.len - len, self.room - len as usize);
-        }
-    }
-
-    /// Ends the last batch, and lists the memory of all.
-    fn finish(&mut self, table: &SynapseTable) {
-        self.cuts.push(self.parts.len());
-        self.memory.clear();
-        self.marks.clear();
-        for cuts in self.cuts.windows(2) {
-            table.records.queue(self.parts[cuts[0]..cuts[1]].iter().map(RowPart::synapses), &mut self.memory);
-            self.marks.push(self.memory.end());
         }
     }
 }

@@ -60,17 +60,20 @@ impl PlasticProjection {
         let mut rules = rule.shared_rules(synapses.level);
         let [of_sources, of_targets] = rules.as_mut().expect("they have been made");
         let (mut spikes, mut notes, mut all) = (Vec::new(), Vec::new(), Vec::new());
-        self.last_spikes(rows, &mut spikes, &mut notes);
         // An event that a synapse sees at once comes after its source's spike of that step, and so half a step later.
         let late = if synapses.sees_target_at_once { 0.5 } else { 0.0 };
         let [needs_source, needs_target] = [&rule.numbers.source, &rule.numbers.target]
             .map(|it| it.start < numbers.end && numbers.start < it.end);
+        if needs_source || at.is_none() {
+            self.last_spikes(rows, &mut spikes, &mut notes);
+        }
         let mut lanes = Vec::with_capacity(rows.iter().map(|row| row.1.len()).sum());
         rows.iter().enumerate().for_each(|(nth, row)| lanes.extend(row.1.clone().map(|it| (nth, it))));
         all.resize(lanes.len() * numbers.len(), 0.0);
         for (lanes, all) in lanes.chunks(LANES).zip(all.chunks_mut(LANES * numbers.len())) {
             for (lane, &(row, synapse)) in lanes.iter().enumerate() {
-                let of_source = f64::from(spikes[row].previous_arrival(synapses.axonal_steps));
+                let of_source: f64 =
+                    spikes.get(row).map_or(0.0, |it| f64::from(it.previous_arrival(synapses.axonal_steps)));
                 let mut clock = at
                     // The pass before a step may have shown it the events that come half a step later.
                     .map(|at| f64::from(at).max(f64::from(rule.caught_up) - late))
@@ -92,7 +95,7 @@ impl PlasticProjection {
                 }
                 (of_sources.clocks.0[lane], of_sources.steps.0[lane]) =
                     (of_source, clock.expect("it has been found"));
-                let left = &notes[row * SourceVariables::NOTES * len..];
+                let left = notes.get(row * SourceVariables::NOTES * len..).unwrap_or_default();
                 of_sources.values.iter_mut().zip(left).for_each(|(values, &left)| values.0[lane] = left);
             }
             if needs_source {

@@ -2,7 +2,6 @@
 
 use super::presynaptic::PresynapticSpike;
 use super::projection::{PlasticProjection, StdpScratch};
-use super::rows::Rows;
 
 /// A projection with spikes to take. It has been taken out of its block's input, so that any thread can have it.
 pub struct Task {
@@ -22,18 +21,9 @@ pub struct TaskLists {
 }
 
 impl Task {
-    /// Has the memory in which its rows are looked up fetched along with some other `rows`.
-    pub fn queue_index(&self, rows: &mut Rows) {
-        let sources = self.lists.spikes.iter().map(|spike| spike.source);
-        self.projection.synapses.table.queue_index(sources, &mut rows.memory);
-    }
-
-    pub fn find_rows(&self, rows: &mut Rows) {
-        rows.find(&self.projection.synapses.table, &self.lists.spikes);
-    }
-
-    /// Puts its spikes into the `scratch`.
-    pub fn hand_spikes_to(&mut self, scratch: &mut StdpScratch) {
+    /// Puts its spikes into the `scratch`, and finds their rows.
+    pub fn begin(&mut self, scratch: &mut StdpScratch) {
+        scratch.common.rows.find(&self.projection.synapses.table, &self.lists.spikes);
         std::mem::swap(&mut scratch.common.spikes, &mut self.lists.spikes);
         std::mem::swap(&mut scratch.common.notes, &mut self.lists.notes);
     }

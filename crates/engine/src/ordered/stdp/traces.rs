@@ -10,7 +10,6 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f64x2, u32x8, u32x16};
 use ranvier_model::Step;
 use ranvier_plasticity::{self as plasticity, Kernels, SLOTS, Traces};
-use ranvier_simd::hints::FetchQueue;
 use ranvier_simd::{self as simd, LANES, dispatch, unrolled};
 
 use super::archive::SHIFT;
@@ -154,9 +153,10 @@ impl PlasticSynapses {
         pass_on: &mut PassOn,
     ) {
         for parts in rows.batches() {
+            self.prefetch(parts);
             self.read_spikes(rule, batch, own, parts, spikes);
             self.read_words(&batch.slots, &mut batch.words, WEIGHT, &mut batch.weights);
-            self.learn(rule, batch, own, targets, &rows.memory);
+            self.learn(rule, batch, own, targets);
             if !rule.is_bounded {
                 let (projection, limit) = (self.number, self.passed_bounds.1);
                 self.check_weights(batch, spikes, |presynaptic, weight| FaultKind::RunawayWeight {
@@ -229,15 +229,8 @@ impl PlasticSynapses {
         );
     }
 
-    /// Changes the weights of a `batch`. Meanwhile it fetches some of the memory that is wanted `next`.
-    fn learn(
-        &self,
-        rule: &TraceRule,
-        batch: &mut Batch,
-        own: &mut TraceBatch,
-        targets: &Targets,
-        next: &FetchQueue,
-    ) {
+    /// Changes the weights of a `batch`.
+    fn learn(&self, rule: &TraceRule, batch: &mut Batch, own: &mut TraceBatch, targets: &Targets) {
         let Some(kernels) = &rule.kernels else { return };
         let (Batch { slots, words, weights, search, pairings, old_pairings, .. }, archives) =
             (&mut *batch, targets.archives);
@@ -253,7 +246,7 @@ impl PlasticSynapses {
                 decay: rule.decay.fast,
                 own_slow: &round.slow_traces[..],
             };
-            kernels.after_post(self.level, padded(&mut round.weights, pairs.len()), traces, next);
+            kernels.after_post(self.level, padded(&mut round.weights, pairs.len()), traces);
             round.unpack(&keys[..pairs.len()], weights);
         };
         while search
@@ -282,7 +275,7 @@ impl PlasticSynapses {
             decay: *targets.decay,
             own_slow: &slow_traces[..],
         };
-        kernels.after_pre(self.level, padded(weights, slots.len), traces, next);
+        kernels.after_pre(self.level, padded(weights, slots.len), traces);
     }
 
     /// Finds the last spike of each synapse's target that has reached it before its source's. It leaves the trace of that in the

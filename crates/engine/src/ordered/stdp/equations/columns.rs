@@ -4,7 +4,6 @@ use std::ops::{Deref, DerefMut};
 
 use fearless_simd::Level;
 use ranvier_equations::{ColumnRoutine, ColumnScratch, LANES, Register, Routine, Slot};
-use ranvier_simd::hints::FetchQueue;
 use ranvier_simd::unrolled;
 
 use crate::ordered::stdp::pairing::place_and_slot;
@@ -110,34 +109,26 @@ impl ColumnProgram {
 /// Gives the `values` the items of a `column` at the places of some `keys` or words.
 #[inline(never)]
 pub fn gather_by_place(column: &[f64], keys: &[u32], values: &mut [f64]) {
-    for_each_lane(keys, values, || (), |key, value| *value = column[place_and_slot(key).0]);
+    for_each_lane(keys, values, |key, value| *value = column[place_and_slot(key).0]);
 }
 
-/// The same by their slots. That leaves the way to memory idle, so it fetches some of what is wanted `next`.
+/// The same by their slots.
 #[inline(never)]
-pub fn gather_by_slot<T: Copy>(column: &Column<T>, keys: &[u32], values: &mut [T], next: &FetchQueue) {
-    let mut next = next.trickle();
-    for_each_lane(keys, values, || next.fetch(1), |key, value| *value = column[place_and_slot(key).1]);
+pub fn gather_by_slot<T: Copy>(column: &Column<T>, keys: &[u32], values: &mut [T]) {
+    for_each_lane(keys, values, |key, value| *value = column[place_and_slot(key).1]);
 }
 
 /// Puts them back.
 #[inline(never)]
 pub fn scatter_by_slot(values: &mut [f64], keys: &[u32], column: &mut Column<f64>) {
-    for_each_lane(keys, values, || (), |key, value| column[place_and_slot(key).1] = *value);
+    for_each_lane(keys, values, |key, value| column[place_and_slot(key).1] = *value);
 }
 
-/// It calls `between` once for eight lanes.
 #[inline(always)]
-fn for_each_lane<T>(
-    keys: &[u32],
-    values: &mut [T],
-    mut between: impl FnMut(),
-    mut visit: impl FnMut(u32, &mut T),
-) {
+fn for_each_lane<T>(keys: &[u32], values: &mut [T], mut visit: impl FnMut(u32, &mut T)) {
     let (values, last_values) = values[..keys.len()].as_chunks_mut::<8>();
     let (keys, last_keys) = keys.as_chunks::<8>();
     for (keys, values) in keys.iter().zip(values) {
-        between();
         unrolled!(for lane in [0, 1, 2, 3, 4, 5, 6, 7] visit(keys[lane], &mut values[lane]));
     }
     last_keys.iter().zip(last_values).for_each(|(&key, value)| visit(key, value));

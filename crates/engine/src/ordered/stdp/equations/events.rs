@@ -8,7 +8,6 @@ use ranvier_equations::Slot;
 use ranvier_model::Step;
 use ranvier_plasticity::SLOTS;
 use ranvier_simd::dispatch;
-use ranvier_simd::hints::FetchQueue;
 
 use super::EquationRule;
 use super::columns::{
@@ -93,6 +92,7 @@ impl PlasticSynapses {
             self.check_sources(rule, spikes, notes);
         }
         for parts in rows.batches() {
+            self.prefetch(parts);
             self.read_rows(
                 (rule, pass),
                 (event != Event::Pre).then_some(at),
@@ -109,7 +109,7 @@ impl PlasticSynapses {
                     targets.archives,
                     &mut batch.pairings,
                 );
-                self.take_post_events((rule, on_post), batch, own, (targets, &rows.memory));
+                self.take_post_events((rule, on_post), batch, own, targets);
             }
             if let Some(program) = &pass.program {
                 self.read_targets((rule, program), batch, own, targets);
@@ -175,11 +175,11 @@ impl PlasticSynapses {
         (rule, on_post): (&EquationRule, Option<&ColumnProgram>),
         Batch { slots, words, fired, search, pairings, old_pairings, .. }: &mut Batch,
         own: &mut EquationBatch,
-        (targets, next): (&Targets, &FetchQueue),
+        targets: &Targets,
     ) {
         let run = |round: Round, own: &mut EquationBatch| {
             if let Some(on_post) = on_post.filter(|_| !round.keys.is_empty()) {
-                self.run_on_round((rule, on_post), (slots, words, fired), round, own, (targets, next));
+                self.run_on_round((rule, on_post), (slots, words, fired), round, own, targets);
             }
         };
         while search.next_old_round(targets.archives, old_pairings, |at, index, _| own.depths[at] = index) {
@@ -202,7 +202,7 @@ impl PlasticSynapses {
         (slots, words, fired): (&Slots, &Words, &Column<Step>),
         Round { keys, lags, depth }: Round,
         EquationBatch { columns, round, origins, source_lags, steps, program, depths, invalid, .. }: &mut EquationBatch,
-        (targets, next): (&Targets, &FetchQueue),
+        targets: &Targets,
     ) {
         let numbers = &rule.numbers;
         let of_events = |events: &EventValues, quantity: usize, values: &mut [f64]| match depth
@@ -221,15 +221,15 @@ impl PlasticSynapses {
                 let shared = &targets.variables.shared[rule.of_targets];
                 of_events(&shared.notes, shared.found(number - numbers.target.start), values);
             } else if number == numbers.event_step() {
-                gather_by_slot(origins, keys, values, next);
+                gather_by_slot(origins, keys, values);
                 dispatch!(self.level, _ => values.iter_mut().zip(lags).for_each(|(it, &lag)| *it += f64::from(lag)));
             } else if number == numbers.since_source() {
-                gather_by_slot(source_lags, keys, &mut steps[..], next);
+                gather_by_slot(source_lags, keys, &mut steps[..]);
                 dispatch!(self.level, _ => {
                     values.iter_mut().zip(&**steps).zip(lags).for_each(|((it, &steps), &lag)| *it = steps.wrapping_add(lag).into());
                 });
             } else {
-                gather_by_slot(&columns[number], keys, values, next);
+                gather_by_slot(&columns[number], keys, values);
             }
         }
         on_post.run(&mut round[..numbers.columns()], keys.len(), program, |lane, _, results| {

@@ -71,9 +71,13 @@ impl SharedByTargets {
 
     /// The last note of the neuron at a `place` whose step is at most `through`. Its synapses have all seen the first.
     pub fn last_through(&self, place: usize, through: f64) -> &[f64] {
-        let mut notes = self.notes.of(place).chunks(self.notes.width);
-        let first = notes.next().expect("the first note is never dropped");
-        notes.rfind(|note| note[Self::STEP] <= through).unwrap_or(first)
+        // An iterator over the notes would divide by their width, which takes longer than the search.
+        let (notes, width) = (self.notes.of(place), self.notes.width);
+        let mut start = notes.len() - width;
+        while start > 0 && notes[start + Self::STEP] > through {
+            start -= width;
+        }
+        &notes[start..start + width]
     }
 
     /// Takes the neuron at a `place` through an event in a `step`, which `carries` these of its own variables.
