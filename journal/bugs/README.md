@@ -688,6 +688,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A machine that stood by for being late inherited neurons](a-late-machine-inherited-neurons.md)
 - [A loss tied most machines into one lock step](a-loss-tied-most-machines-together.md)
 - [The line of a recovery read like a rollback](a-recovery-read-like-a-rollback.md)
+- [Reading learnt weights right after `set_weights` took quadratic time](reading-weights-after-setting-them-was-quadratic.md)
+- [Setting one weight of a list took time in proportion to the whole list](setting-one-listed-weight-copied-the-list.md)
+- [Many tiny populations of equations took a third more memory](tiny-populations-kept-their-traces.md)
 
 ## Tests that failed now and then
 
