@@ -9,9 +9,10 @@ use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
 use crate::{Delays, Machine, Memory, Options, Placement, Plan};
 
-/// A machine that stands by counts as late if it is this many times as late as the median one that works. Among sound machines of a
-/// cloud the factor stayed under 1.2, and the worst had 1.5 to 2.
+/// A machine that stands by counts as late if it is this many times as late as the median one that works...
 const LATE: f64 = 1.3;
+/// ...and this many times as late as any of those. That is not asked where neurons are dear to move, since a bad heir then stays.
+const LATEST: f64 = 1.2;
 
 /// Up to this number, heirs are also chosen for their few ties, and also get even shares.
 const FEW_HEIRS: usize = 6;
@@ -35,7 +36,9 @@ impl RunForecaster<'_> {
         self.held.iter().for_each(|it| works[self.mean.hosts[it.rank as usize]] = true);
         let mut working_s = Vec::from_iter(zip(&lateness_s, &works).filter(|it| *it.1).map(|it| *it.0));
         working_s.sort_by(f64::total_cmp);
-        let most_s = working_s.get(working_s.len() / 2).map_or(f64::INFINITY, |median_s| LATE * median_s);
+        let usual_s = working_s.get(working_s.len() / 2).map_or(f64::INFINITY, |median_s| LATE * median_s);
+        let latest_s = working_s.last().filter(|_| !self.is_dear).map_or(0.0, |latest_s| LATEST * latest_s);
+        let most_s = usual_s.max(latest_s);
         let machines = zip(self.mean.machines, zip(lateness_s, works));
         machines.map(|(it, (late_s, works))| !it.is_on_probation() && (works || late_s <= most_s)).collect()
     }

@@ -193,6 +193,20 @@ fn a_machine_that_stands_by_for_being_late_inherits_nothing_unless_the_others_la
     }
 }
 
+#[test]
+fn one_that_is_hardly_later_than_some_that_work_does_inherit_light_neurons() {
+    let network = wired("iaf_psc_exp", &[300_000; 4], &Vec::from_iter((0..4).map(|it| (it, it, 3000, 6))));
+    let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(STEPS);
+    let machine = |delay_us| Machine { delays: Some(Delays([delay_us; 8])), ..machines(1, 1, 8, 8)[0] };
+    let inherits = |delay_us| {
+        let mut before = plan(&network, &[1000, 1000, 1000, 1400].map(|it| (machine(it), None)), &Unlimited);
+        before.add_idle_machine(machine(delay_us));
+        let dealt = balancer.plan_after_loss(&survivors(&before, 0), &before, 1000, STEPS - 1000, &Unlimited);
+        dealt.unwrap().working_machines()[3]
+    };
+    assert_eq!([1500, 2000].map(inherits), [true, false]);
+}
+
 /// How many channels of a `plan` bring spikes that are needed within a millisecond.
 fn tight_channels(network: &Network, plan: &Plan) -> usize {
     let inbound = (0..plan.ranks()).flat_map(|rank| plan.routes(network, rank).inbound);
