@@ -105,7 +105,6 @@ impl Beginning<'_> {
         };
         let role = Role {
             forwards_inline: routes.forwards() && matches!(links, Links::Inline(_)),
-            is_first_of_machine: assignment.working.iter().any(|ranks| ranks.start == rank),
             gives_way: !context.setup.resources.own_cores,
         };
         let working = assignment.working.iter().map(ExactSizeIterator::len).sum();

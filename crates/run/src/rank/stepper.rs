@@ -36,8 +36,6 @@ const LOOK_EVERY: Duration = Duration::from_micros(50);
 pub struct Role {
     /// Whether the spikes of others wait for this loop to pass them on.
     pub forwards_inline: bool,
-    /// The first rank keeps the cores awake for all.
-    pub is_first_of_machine: bool,
     /// Whether it lets the other ranks on its core take their steps before it prepares its next ones.
     pub gives_way: bool,
 }
@@ -76,8 +74,7 @@ impl<'a> Stepper<'a> {
         role: Role,
     ) -> Self {
         let start = computation.engine.step();
-        let awake_cores =
-            (computation.config.cores_stay_awake && role.is_first_of_machine).then(AwakeCores::start);
+        let awake_cores = computation.config.cores_stay_awake.then(AwakeCores::start);
         Self {
             context,
             computation,

@@ -115,7 +115,7 @@ impl Resources {
         let description = DescriptionMemory::of(network);
         let own_cores = ranks.saturating_mul(threads) <= cores;
         let may_keep_cores_awake =
-            machines > 1 && own_cores && host::awake::should_keep_cores_awake(ranks * threads);
+            machines > 1 && ranks == 1 && own_cores && host::awake::should_keep_cores_awake(threads);
         let awaited_ms = awaited_ms_each(network, end);
         Ok(Self {
             machine,
