@@ -1,16 +1,23 @@
-# A sweep waited for ever for a machine that had lost only its connection
+# A sweep took the end of one process for the loss of the next
 
-**How it showed.** After SIGTERM to its group, `ranvier sweep` never ended. It sat in `wait` for the process of one run, which was alive and kept calling the sweep again. Once that process was killed, the sweep ended properly.
+**How it showed.** After SIGTERM to its group, `ranvier sweep` never ended. It sat in `wait` for the process of one run, which was alive and kept calling the sweep. Once that process was killed, the sweep ended properly.
 
 **Found by.** A whole run of CI, once, in `test_a_script_that_is_killed_and_run_again` of `tests/repeating/test_scripts.py`.
 
-**Cause.** `KeptMachine::launch` took `News::Died` to mean that the process had ended, and waited for its status without a limit. The news means only that the connection has ended. The wait also blocked the thread that would have answered the next call.
-Why that connection ended while both sides lived has not been traced.
+**Cause.** There were two processes, and no connection had ended while its process lived.
 
-**Fix.** The process gets 5 s to exit by itself, so that its own status can be told, and is then killed. The run fails with that status, and its commits stay.
+1. The first calls the sweep, says that it is ready, gets the signal and exits. The sweep is short of CPU, and has yet to read those words.
+2. The sweep sees no machine and no process, and starts a second, which is too young to have had the signal.
+3. It reads the first one's words, gives that the launch, and finds the connection closed. It takes this for the end of *the* process, and waits for the second.
+
+That was found by reading. A relay that holds those words back gives just this, but the one hang in CI left no trace that would prove it to be the same.
+
+**A first fix, which was wrong.** The process got 5 s to exit, and was then killed. In the case above it holds no step. But a process that has really lost only its connection saves its steps as for a stop, and the kill cut off any save that took longer.
+
+**Fix.** A launch has one process at most, and ends only when that has ended or has said how the launch went. After a closed connection it is offered again, with any interrupt, as a script does it. The timeout and the kill are gone.
 
 **A wrong guess.** Freezing the process with SIGSTOP does not reproduce the hang. A launch whose machines are all frozen is waited for on purpose, since they may only be paused.
 
-**Test.** `a_lost_process_that_lives_on_is_killed` in `crates/run/src/live/kept.rs` covers the wait. No test cuts the connection of a live sweep.
+**Tests.** `crates/cli/tests/processes/kept_machines.rs` has both cases, with real processes behind a relay.
 
-**Cost.** None in a sweep that loses nothing.
+**Cost.** None. A run whose connection breaks now goes on, where it failed.

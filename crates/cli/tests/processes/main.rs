@@ -17,6 +17,7 @@ mod following;
 mod generated;
 mod hangs;
 mod keeping;
+mod kept_machines;
 mod lab;
 mod launchers;
 mod lists;

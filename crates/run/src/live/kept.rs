@@ -2,12 +2,10 @@
 
 use std::ffi::OsString;
 use std::io::{self, Write};
-use std::process::{Child, ExitStatus, Stdio};
-use std::time::Duration;
+use std::process::{Child, Stdio};
 
 use ranvier_epoch::Interrupt;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, sleep};
 
 use super::ControlError;
 use super::machines::{Machines, News, Script};
@@ -15,9 +13,6 @@ use super::port::Port;
 use crate::StallWatch;
 use crate::control::Invitation;
 use crate::host::own_command;
-
-/// A process whose connection has ended has so long to exit by itself.
-const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 
 /// Its ranks keep the synapses that one launch shares with the next. Dropping this ends its processes.
 pub struct KeptMachine {
@@ -31,6 +26,8 @@ pub struct KeptMachine {
 struct Launching<'a, F> {
     command: &'a [OsString],
     process: &'a mut Option<Child>,
+    /// A launch has one process at most, and ends with that.
+    may_start: bool,
     on_line: F,
 }
 
@@ -45,7 +42,8 @@ impl KeptMachine {
     }
 
     /// Carries out a command line, without the program's name, and tells `on_line` what that prints. It gives the exit code,
-    /// or else says what has become of the process.
+    /// or else says what has become of the process. One that has lost only its connection commits its steps and calls again,
+    /// and the launch then goes on.
     pub async fn launch(
         &mut self,
         words: Vec<String>,
@@ -53,12 +51,12 @@ impl KeptMachine {
         on_line: impl FnMut(&str),
     ) -> Result<u8, String> {
         let Self { machines, command, process } = self;
-        let mut script = Launching { command, process, on_line };
-        machines.launch(words);
+        let (mut script, mut interrupted) = (Launching { command, process, may_start: true, on_line }, None);
+        machines.launch(words.clone());
         loop {
             let news = tokio::select! {
                 Some(interrupt) = interrupts.recv() => {
-                    machines.interrupt(interrupt);
+                    machines.interrupt(*interrupted.insert(interrupt));
                     continue;
                 }
                 news = machines.next(&mut script) => news,
@@ -66,8 +64,15 @@ impl KeptMachine {
             match news {
                 Ok(News::Finished) => return Ok(0),
                 Ok(News::Failed(exit)) => return Ok(exit),
-                Ok(News::Died) | Err(ControlError::MachinesGone) => {
-                    let status = status_of(process).await;
+                Ok(News::Died) => {
+                    script.may_start = false;
+                    machines.launch(words.clone());
+                    interrupted.into_iter().for_each(|interrupt| machines.interrupt(interrupt));
+                }
+                Err(ControlError::MachinesGone) => {
+                    machines.end_launch(Interrupt::Abort);
+                    // That is said only of a process that has ended.
+                    let status = process.take().and_then(|mut process| process.try_wait().ok()?);
                     return Err(
                         status.map_or("it has ended".into(), |status| format!("it ended with {status}"))
                     );
@@ -77,17 +82,6 @@ impl KeptMachine {
             }
         }
     }
-}
-
-/// How the `process` of a machine that was lost has ended. One that has lost only its connection lives on and calls again, so
-/// it is killed.
-async fn status_of(process: &mut Option<Child>) -> Option<ExitStatus> {
-    let patience_ends = Instant::now() + TIME_TO_EXIT;
-    while matches!(process.as_mut()?.try_wait(), Ok(None)) && Instant::now() < patience_ends {
-        sleep(Duration::from_millis(5)).await;
-    }
-    let mut process = process.take()?;
-    process.kill().and_then(|()| process.wait()).ok()
 }
 
 impl Drop for KeptMachine {
@@ -101,6 +95,9 @@ impl Drop for KeptMachine {
 
 impl<F: FnMut(&str)> Script for Launching<'_, F> {
     fn start_machines(&mut self, invitation: &Invitation) -> Result<(), ControlError> {
+        if !std::mem::take(&mut self.may_start) {
+            return Err(ControlError::MachinesGone);
+        }
         let mut command = own_command(self.command)?;
         // Whatever has started our own process has not started this one.
         crate::Launcher::NUMBERS_OF_TASKS.iter().for_each(|name| _ = command.env_remove(name));
@@ -125,20 +122,5 @@ impl<F: FnMut(&str)> Script for Launching<'_, F> {
     fn show(&mut self, line: &str) -> Result<(), ControlError> {
         (self.on_line)(line);
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::process::ExitStatusExt;
-    use std::process::Command;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lost_process_that_lives_on_is_killed() {
-        let mut process = Some(Command::new("sleep").arg("infinity").spawn().unwrap());
-        assert_eq!(status_of(&mut process).await.unwrap().signal(), Some(9));
-        assert!(process.is_none());
     }
 }
