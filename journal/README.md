@@ -143,7 +143,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Faults aimed at handovers and saves, and the tests that were replaced](checking-clock-windows.md)
 - [Joins, losses and stops within one window](losses-within-one-window.md)
 - [A stop that lacks memory lets the kernel page](paging-for-a-stop.md)
-- [A new rate limit still judges only the time from its launch](a-new-rate-limit-and-earlier-spikes.md)
+- [A verdict of the rate limit follows from the spikes and the options of whoever asks](a-new-rate-limit-and-earlier-spikes.md)
 
 ### For the scientist
 

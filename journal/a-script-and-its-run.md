@@ -53,10 +53,7 @@ Three cases had been expected to stay.
 An independent test of some 500 scripts found [a foreign history behind a new model](bugs/a-new-model-hid-the-steps-of-another-launch.md), [a run retired after Ctrl-C](bugs/an-interrupted-script-retired-the-steps-of-another-launch.md) and [a runaway that could not be kept](bugs/a-runaway-in-a-retired-run-could-not-be-kept.md), which are fixed.
 It also found a fourth case that stays. A script that catches an overflow and goes on with another model is refused at that call in its next pass, since a failed window leaves nothing in the store. It needs the same note, and is a known issue.
 
-That test also found two ways in which the store of *another* script changes a verdict, though never a spike. Both are known issues.
-
-- **Stored steps are judged by the stretches of their own `window`.** A launch does the same with a run that has run away, and restores a retired one, so the controller cannot mend it alone. The counts for a shorter window are not stored either.
-- **The count begins anew where the stored run says so.** Taking that for a difference between two histories would refuse each script from which a caught wild call has been deleted, which is the commoner edit. Counting from the script's own step needs a commit there.
+That test also found two ways in which the store of *another* script changed a verdict, though never a spike: by its `window`, and by where it had calmed its network. [A script now goes by its own rule](a-new-rate-limit-and-earlier-spikes.md).
 
 ## The test
 

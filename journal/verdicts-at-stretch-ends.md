@@ -4,6 +4,8 @@
 and at a change of the model that follows a runaway. That change says so in the log. This replaces [the reading of spikes](bugs/a-new-rate-limit-missed-spikes.md),
 and the launch without a limit in [the fix for scripts](bugs/a-script-could-not-get-past-a-runaway.md).
 
+*Since then, [another window or a new limit no longer begins the count anew](a-new-rate-limit-and-earlier-spikes.md).*
+
 **The problem.** Any commit could bring a verdict forward, and commits follow the clock. One script heard of its runaway at 100, 235 or 495 ms, depending on how long it slept between calls.
 If it then calmed its network, it got other spikes each time, and was refused when it was run again.
 
@@ -16,10 +18,6 @@ If it then calmed its network, it got other spikes each time, and was refused wh
 **A wrong guess.** Skipping the early verdicts looked like the whole fix. But the count also began anew at any change of the model at which the rate was too high, since that was taken as a sign that the run had been stopped.
 Without early verdicts, a loop that gives a whole model in each round would never have failed. The same guess missed a network that passed its limit only within the failed call: it was calmed, and failed again.
 Now the controller says whether a call has failed. For other launches the rate at the change still decides, and the result is stored in that change.
-
-**A new limit.** A commit has one count for each population, so nothing says on which side of a stretch's border its unrecorded spikes fell. The state from which they could be computed again is usually gone.
-Counts for each step would add to every commit, for a limit that most runs never get. Reading the recorded spikes made the verdict depend on what is recorded, and on a cap of 16 million spikes.
-So a limit judges the time from the launch that gave it. A new *value* of the limit does not begin the count anew, since the commits still fit the stretches. Otherwise each small rise would take a run one stretch further.
 
 **Tests.** `tests/package/test_runaways.py`, and one of the ways in `test_random_scripts.py`.
 

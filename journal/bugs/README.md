@@ -684,13 +684,15 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Two releases gave one warm-up two meanings](two-releases-gave-one-warm-up-two-meanings.md)
 - [A resumed run copied its values in flight for all readers at once](values-in-flight-were-copied-for-all-readers-at-once.md)
 - [A fork of numerics 9 gave a projection the events of the wrong old input](a-fork-took-the-wrong-old-input.md)
-- [A sweep waited for ever for a machine that had lost only its connection](a-sweep-waited-for-a-machine-that-lived-on.md)
+- [A sweep took the end of one process for the loss of the next](a-sweep-waited-for-a-machine-that-lived-on.md)
 - [A machine that stood by for being late inherited neurons](a-late-machine-inherited-neurons.md)
 - [A loss tied most machines into one lock step](a-loss-tied-most-machines-together.md)
 - [The line of a recovery read like a rollback](a-recovery-read-like-a-rollback.md)
 - [Reading learnt weights right after `set_weights` took quadratic time](reading-weights-after-setting-them-was-quadratic.md)
 - [Setting one weight of a list took time in proportion to the whole list](setting-one-listed-weight-copied-the-list.md)
 - [Many tiny populations of equations took a third more memory](tiny-populations-kept-their-traces.md)
+- [A new rate limit overlooked the earlier spikes of its stretch](a-new-limit-overlooked-the-earlier-spikes-of-its-stretch.md)
+- [A script got the verdicts of whichever script had filled its store](a-script-got-the-verdicts-of-another.md)
 
 ## Tests that failed now and then
 

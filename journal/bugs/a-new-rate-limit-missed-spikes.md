@@ -1,6 +1,6 @@
 # A new rate limit missed spikes of its first window
 
-*Replaced: see [where a rate limit is judged](../verdicts-at-stretch-ends.md).*
+*Replaced: see [how earlier spikes are judged](../a-new-rate-limit-and-earlier-spikes.md).*
 
 **How it showed.** A launch added a limit, or changed `--window`. A burst in its first window went unnoticed, if it lay in a commit that had begun before that window.
 
@@ -13,7 +13,5 @@
 **Test.** `a_new_limit_counts_just_the_spikes_of_its_first_window` in `crates/cli/tests/processes/rate_limit.rs`.
 
 **Cost.** Each machine of such a launch reads a part of one commit. It stops after 16 million spikes, since opening a store has a time limit, and at a damaged part.
-
-**Still open.** Spikes that were not recorded. Nothing in the store says on which side of the border they lie, and the state from which they could be computed again is gone. `tests/known_issues/test_rate_limit.py` shows it.
 
 **Tried in vain.** On paper: counting the whole commit, or a share of it. Both would stop sound runs, by where the clock had cut a window.

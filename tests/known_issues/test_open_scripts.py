@@ -108,34 +108,3 @@ def test_a_script_hears_again_of_an_overflow_that_it_has_answered(overwrite: boo
 
     assert "became inf" in script()
     require("became inf" in (said := script()), said)
-
-
-@fails_with("first_window", 100, control=500)
-def test_a_script_with_a_longer_window_is_judged_by_that(first_window: float) -> None:
-    """Stored steps are judged by the stretches with which they were computed."""
-
-    def script(window: float) -> None:
-        cell = (model := rv.Model(rate_limit=150)).add_population("E", 1)
-        model.stimulate(cell, rv.Current(5000, stop=100))
-        with rv.Simulation(model, "store", overwrite=True, window=window, **QUIET) as simulation:
-            simulation.run(500)
-
-    assert bool(refusal(lambda: script(first_window))) == (first_window == 100)
-    require(not (said := refusal(lambda: script(500))), said)
-
-
-@fails_with("kept_at_first", False, control=True)
-def test_the_count_begins_anew_where_an_edited_script_calms_its_network(kept_at_first: bool) -> None:
-    """Both scripts have the same steps, but only one has heard of a runaway before its change."""
-
-    def script(keeps: bool) -> str:
-        cell = (model := rv.Model(rate_limit=100)).add_population("E", 1, params={"I_e": 5000})
-        with rv.Simulation(model, "store", overwrite=True, **QUIET) as simulation:
-            if keeps:
-                assert "above" in refusal(lambda: simulation.run(300))
-            simulation.run(300) if keeps else simulation.advance(300)
-            cell.set(I_e=0)
-            return refusal(lambda: simulation.advance(300))
-
-    assert bool(script(kept_at_first)) != kept_at_first
-    require(not (said := script(True)), said)

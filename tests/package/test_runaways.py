@@ -112,21 +112,6 @@ def test_the_count_begins_anew_even_if_only_the_failed_call_has_passed_the_limit
         assert simulation.advance(50).of(cell).counts().tolist() == [2]
 
 
-@pytest.mark.parametrize("records", [True, False])
-@pytest.mark.parametrize("earlier_window", [None, 100, 300])
-@pytest.mark.parametrize(("given_at", "fails"), [(200, True), (350, False)])
-def test_a_limit_judges_the_time_from_the_launch_that_gave_it(
-    given_at: float, fails: bool, earlier_window: float | None, records: bool
-) -> None:
-    model = rv.Model()
-    model.add_population("E", 3, currents=rv.Current(900, start=200, stop=300), record={"spikes": records})
-    options: dict[str, Any] = {"window": earlier_window} if earlier_window else {}
-    rv.run(model, "store", given_at, **QUIET | options)
-    for _ in range(2):
-        with pytest.raises(rv.RunawayError) if fails else contextlib.nullcontext():
-            rv.run(model.copy().set("rate_limit", 20), "store", 400, window=200, **QUIET)
-
-
 def test_a_large_model_saves_for_no_stretch_and_still_fails_just_where_one_ends() -> None:
     """Its 1.2 million weights are silent, so it would be at the end of a call before a second has passed."""
 

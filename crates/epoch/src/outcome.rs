@@ -215,6 +215,17 @@ pub enum Error {
         /// The window's end.
         end_ms: f64,
     },
+    /// A verdict of the rate limit depends on spikes that the log cannot place. The caller has to count them, and to take part
+    /// again with those [totals](crate::Settings::recounted).
+    #[error(
+        "the rate limit needs some earlier spikes to be counted again; the same command does that, and goes on"
+    )]
+    Uncounted {
+        /// The run that has them.
+        run: RunId,
+        /// Its totals are needed at these steps.
+        steps: Vec<Step>,
+    },
     /// It was asked to leave while the store was slow to answer, and so cannot say what is committed.
     #[error("stopped before the store could be read")]
     Interrupted(Ending),

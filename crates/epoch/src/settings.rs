@@ -1,12 +1,13 @@
 //! What a machine is launched with.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::Plan;
-use ranvier_store::{KeepSchedule, LOG_CHECKPOINT_INTERVAL, PART_BYTES};
+use ranvier_store::{KeepSchedule, LOG_CHECKPOINT_INTERVAL, PART_BYTES, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::{PARTS_IN_FLIGHT, Timeouts, WindowLength};
@@ -70,8 +71,10 @@ pub struct Settings {
     pub max_rate_hz: Option<f64>,
     /// Which commits are judged by that limit.
     pub verdicts: crate::Verdicts,
-    /// Whether a script changes the model because one of its calls has passed that limit. The count then begins anew.
-    pub follows_runaway: bool,
+    /// See [`RateRule::calmed_at`](crate::RateRule::calmed_at).
+    pub calmed_at: Option<Step>,
+    /// The answers to [`Error::Uncounted`](crate::Error::Uncounted): the spikes of a run through a step, by population.
+    pub recounted: BTreeMap<(RunId, Step), Vec<u64>>,
     /// How many records a leader lets pass between two checkpoints of the log.
     pub log_checkpoint_interval: u64,
     /// From so many machines on, a run counts as large. Its followers then read only the [outlines](ranvier_store::Outline) of
@@ -111,7 +114,8 @@ impl Settings {
             replan: true,
             max_rate_hz: None,
             verdicts: crate::Verdicts::AtAnyCommit,
-            follows_runaway: false,
+            calmed_at: None,
+            recounted: BTreeMap::new(),
             log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
             // With fewer, a whole commit takes a few kilobytes, and gathering would only put one more write ahead of it.
             large_run_machines: 16,

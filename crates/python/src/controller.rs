@@ -60,10 +60,12 @@ impl Options {
             (parsed(&request)?, inputs.as_deref().map(parsed).transpose()?.unwrap_or_default());
         // The machines say what is wrong with one.
         let address = address.parse().ok();
+        let window_ms = flags.iter().find_map(|flag| flag.strip_prefix("--window=")?.parse().ok());
         let ports = ports.map(|(first, last)| first..=last);
         Ok(ControllerOptions {
             request,
             flags,
+            window_ms,
             folder: folder.into(),
             is_remote,
             address,

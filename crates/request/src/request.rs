@@ -44,9 +44,9 @@ pub struct RunRequest {
     /// Whether a `Simulation` asks. That gives the run all its inputs anew, and inherits none from an earlier script.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_of_script: bool,
-    /// Whether that script changes the model because one of its calls has passed the rate limit.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub follows_runaway: bool,
+    /// The step at which that script has last changed the model because one of its calls had passed the rate limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub calmed_at: Option<ranvier_model::Step>,
     /// The end time, which is rounded up to the grid. Without one, the run has no end.
     pub duration_ms: Option<f64>,
     /// Whether it may end where it begins. Then a fork only holds its parent's state, as a reader of old weights needs it,

@@ -7,10 +7,14 @@ use std::ops::AddAssign;
 use ranvier_model::{Network, Spike, Step};
 use serde::{Deserialize, Serialize};
 
+/// So many stretches are counted in a run without a limit.
+const LAST_STRETCHES: usize = 2;
+
 /// The spikes of some neurons and steps, by stretch and population. Counts can be summed in any order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StretchCounts {
-    /// The limit under which they were counted. Without one, nothing is counted.
+    /// The limit under which they were counted. Without one, only the last stretch that has any spikes is kept, and the one
+    /// before that. A later launch that adds a limit needs no more.
     pub limit_hz: Option<f64>,
     /// By the last step of the stretch, and then by the index of the population. Counts of 0 are left out.
     pub counts: BTreeMap<Step, BTreeMap<usize, u64>>,
@@ -29,11 +33,27 @@ impl StretchCounts {
         self.limit_hz.is_none()
     }
 
+    /// Whether it says nothing at all.
+    pub fn is_empty(&self) -> bool {
+        self.is_uncounted() && self.counts.is_empty()
+    }
+
+    /// From the stretch with this end on, it has all of a window's so many `spikes`. `None` if only some machines had a limit.
+    pub fn first_whole_stretch(&self, spikes: u64) -> Option<Step> {
+        if self.spikes() == spikes {
+            return Some(0);
+        }
+        self.counts.keys().next().copied().filter(|_| self.is_uncounted())
+    }
+
+    fn forget_early_stretches(&mut self) {
+        while self.is_uncounted() && self.counts.len() > LAST_STRETCHES {
+            self.counts.pop_first();
+        }
+    }
+
     /// Adds some runs of one `population`'s spikes, each in the order of time.
     pub(crate) fn count(&mut self, network: &Network, population: usize, runs: &[&[Spike]]) {
-        if self.is_uncounted() {
-            return;
-        }
         let stretch_steps = network.rate_limit_steps();
         for mut run in runs.iter().copied() {
             while let Some(first) = run.first() {
@@ -43,6 +63,7 @@ impl StretchCounts {
                 run = &run[within..];
             }
         }
+        self.forget_early_stretches();
     }
 
     /// The spikes of all stretches and populations.
@@ -61,5 +82,6 @@ impl AddAssign<&Self> for StretchCounts {
                 *sum = sum.saturating_add(count);
             }
         }
+        self.forget_early_stretches();
     }
 }

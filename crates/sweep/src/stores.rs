@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Event, Verdicts, check_rate_limit};
+use ranvier_epoch::{Event, RateRule, Verdicts, check_rate_limit};
 use ranvier_model::Step;
 use ranvier_request::{Choice, Experiment, Resumption};
 use ranvier_run::{Error, LayoutRequest, RecomputeLimits, recompute};
@@ -112,7 +112,11 @@ impl Sweep {
     ) -> Result<Option<Commit>, Error> {
         let Some((experiment, end)) = run.experiment()? else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
-        check_rate_limit(store, log, &experiment.network, end, Verdicts::AtAnyCommit).await?;
+        if let Some(limit_hz) = experiment.network.rate_limit_hz {
+            let verdicts = Verdicts::AtAnyCommit;
+            let rule = RateRule { limit_hz, verdicts, window_steps: None, calmed_at: None, until: end };
+            check_rate_limit(store, log, &experiment.network, rule).await?;
+        }
         if log.committed() <= end {
             return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
         }

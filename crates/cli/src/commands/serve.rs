@@ -125,6 +125,7 @@ impl JoinArgs {
             duration_ms: request.duration_ms,
             caller,
             is_of_script: true,
+            calmed_at: request.calmed_at,
             ..RunRequest::default()
         };
         let LaunchArgs { layout, cluster, trace, .. } = how;

@@ -17,7 +17,7 @@ use super::calls::{may_pass, test_store, too_slow};
 use super::forking::Forking;
 use crate::heartbeat::{Heartbeat, name_of, withdraw};
 use crate::intervals::Intervals;
-use crate::rate_limit::{RateLimit, calmed_at, check_rate_limit};
+use crate::rate_limit::{RateLimit, calmed_at};
 use crate::{Epoch, Error, Event, Experiment, Host, Settings};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
@@ -304,7 +304,7 @@ impl<'a, S> Opening<'a, S> {
         let network = &experiment.network;
         let mut warnings = [self.warnings.borrow().clone(), resumption.warnings].concat();
         warnings.extend(resumption.surplus);
-        check_rate_limit(store, &log, network, settings.until, settings.verdicts).await?;
+        let rate_limit = RateLimit::open(store, &log, network, settings).await?;
         if log.committed() >= settings.until {
             // Whoever may only read a store still gets its results.
             if resumption.has_unasked_end
@@ -333,8 +333,7 @@ impl<'a, S> Opening<'a, S> {
             let test = async { if is_first { self.test_store(&log).await } else { Ok(()) } };
             try_join(test, store.secret(log.run(), host.secret)).await
         };
-        let (((), secret), rate_limit) =
-            try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
+        let ((), secret) = checks.await?;
         if log.run() != self.new_run() || log.change().is_some() {
             self.patient_store.keep_lists(log.run(), network).await?;
         }

@@ -192,6 +192,8 @@ impl CheckedLaunch {
                 never = door.attend(host.process.knock_address) => never,
                 outcome = taking_part => match outcome {
                     Err(Error::Run(shared @ ranvier_epoch::Error::SharedAddress { .. })) => shared,
+                    // It counts them as it opens the store again. Ranks under MPI cannot be started a second time.
+                    Err(Error::Run(ranvier_epoch::Error::Uncounted { .. })) if settings.carrier == Carrier::Tcp => continue,
                     outcome => return outcome,
                 },
                 error = absence.error(settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),

@@ -169,7 +169,7 @@ impl Launch {
             killed_at: crate::host::time_left_of_job().map(|left| tokio::time::Instant::now() + left),
             max_rate_hz: network.rate_limit_hz,
             verdicts: if self.request.is_of_script { Verdicts::AtStretchEnds } else { Verdicts::AtAnyCommit },
-            follows_runaway: self.request.follows_runaway,
+            calmed_at: self.request.calmed_at,
             ..defaults
         })
     }

@@ -26,6 +26,8 @@ pub struct ControllerOptions {
     pub request: RunRequest,
     /// The options of the command that say how to compute.
     pub flags: Vec<String>,
+    /// The fixed length of the windows, if the `flags` give one.
+    pub window_ms: Option<f64>,
     /// Where it may write models. All machines must see it.
     pub folder: PathBuf,
     /// Whether any machine may be on another host.

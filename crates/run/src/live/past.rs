@@ -1,11 +1,9 @@
 //! What a store already has of a script that is run again.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
-use ranvier_epoch::{Runaway, first_runaway};
 use ranvier_model::{Answer, Digest, Editor, Model, Network, Query, Spike, Step};
-use ranvier_request::{Experiment, differences_after, other_numerics, returned_as_it_is, whose_states};
+use ranvier_request::{Experiment, differences_after, returned_as_it_is, whose_states};
 use ranvier_store::{EditSummary, ExpectedRun, IndexedLog, Input, LogSummary, Store, digest_of_bytes};
 
 use super::stage::Stage;
@@ -249,31 +247,6 @@ impl Past {
             step = self.next_edit(step + 1, end).await?.min(self.next_change(step + 1));
         }
         Ok((end, Vec::new()))
-    }
-
-    /// The first verdict of the rate limit of a `network` against some of its `steps`. One at their end counts if that
-    /// `ends_launch`.
-    pub async fn first_runaway(
-        &self,
-        network: &Network,
-        steps: Range<Step>,
-        ends_launch: bool,
-    ) -> Result<Option<Runaway>, Error> {
-        let (Self { store, history, .. }, Range { start, end }) = (self, steps);
-        // A run of other numerics is returned as it is, and cannot be computed again for its counts.
-        let ends_launch =
-            ends_launch && (history.ends_window(end) || other_numerics(history.header()).is_none());
-        let stretch = network.rate_limit_steps();
-        let ends_window = history.last_window_through(end).is_some_and(|it| it.end > start);
-        if !(ends_launch || ends_window || start / stretch < end / stretch) {
-            return Ok(None);
-        }
-        let counts_at_end = async || {
-            let mut replay = Replay::open(store, history, store.nearest_state(history, end).await?).await?;
-            replay.skip_to(end).await?;
-            Ok(replay.counts_in_window().to_vec())
-        };
-        first_runaway(store, history, network, start..end, ends_launch.then_some(counts_at_end)).await
     }
 
     /// Whether the run took on a whole model at its last commit, and that is before `end`.

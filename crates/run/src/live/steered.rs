@@ -41,8 +41,6 @@ pub struct SteeredLaunch {
     /// The edits of the steps that it has taken. The script may be in another stage before those are committed.
     pub edits: Option<EditSummary>,
     pub steering: Steering<EditedNetwork>,
-    /// No window passes a multiple of this. It is read from the log when it is needed.
-    pub window_steps: Option<Step>,
     /// Whether a machine has accepted the store's run for this launch.
     pub has_opened: bool,
 }

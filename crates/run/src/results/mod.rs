@@ -2,6 +2,7 @@
 
 mod commands;
 mod deletion;
+mod recount;
 mod removal;
 mod repair;
 mod replay;
@@ -16,6 +17,7 @@ mod wiring;
 pub use commands::{command_on, command_to_delete};
 pub use deletion::{Deletable, Deletion};
 pub use ranvier_request::{ModelSource, NUMERICS_VERSION, other_wiring, whose_states, whose_stored_state};
+pub(crate) use recount::Recount;
 pub(crate) use removal::at_work;
 pub use removal::{Activity, check_is_idle, check_may_retire, remove};
 pub use repair::repair;

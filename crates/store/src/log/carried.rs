@@ -25,7 +25,7 @@ pub struct CarriedOutput {
     /// What all neurons did.
     pub activity: Activity,
     /// The same counts by stretch, if there is a rate limit.
-    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    #[serde(default, skip_serializing_if = "StretchCounts::is_empty")]
     pub stretches: StretchCounts,
 }
 

@@ -330,8 +330,8 @@ pub struct Commit {
     pub edits: Option<EditSummary>,
     /// What happened in the window.
     pub activity: Activity,
-    /// The same counts by stretch, if there is a rate limit and the epoch has no windows of a fixed length.
-    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    /// The same counts by stretch, if the epoch has no windows of a fixed length.
+    #[serde(default, skip_serializing_if = "StretchCounts::is_empty")]
     pub stretches: StretchCounts,
     /// What has happened from the run's start through this window.
     pub totals: Activity,
@@ -449,7 +449,7 @@ pub struct Share {
     #[serde(with = "crate::sparse_activity")]
     pub activity: Activity,
     /// The same counts by stretch, if there is a rate limit.
-    #[serde(default, skip_serializing_if = "StretchCounts::is_uncounted")]
+    #[serde(default, skip_serializing_if = "StretchCounts::is_empty")]
     pub stretches: StretchCounts,
 }
 

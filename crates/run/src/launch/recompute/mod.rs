@@ -5,6 +5,8 @@ mod new_run;
 mod paging;
 mod way;
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ use tokio::runtime::Handle;
 use self::new_run::NewRun;
 use self::way::{Way, random};
 use super::keep::missed_states;
-use crate::results::at_work;
+use crate::results::{Recount, at_work};
 use crate::{Error, LayoutRequest, tidy};
 
 /// How often a launch looks whether another has been quicker.
@@ -35,8 +37,11 @@ pub struct RecomputeLimits {
     pub window_steps: Option<Step>,
 }
 
-/// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, and
-/// telling what the store's retired runs take.
+/// As [`ranvier_epoch::take_part`], with the work that the protocol leaves to its caller: computing a state again, counting
+/// spikes again, and telling what the store's retired runs take.
+///
+/// Spikes are counted only while the store is being opened. A machine that has taken part by then gives
+/// [`Uncounted`](ranvier_epoch::Error::Uncounted), and has to begin anew.
 pub(super) async fn take_part(
     store: &Store,
     experiment: &Experiment,
@@ -47,7 +52,12 @@ pub(super) async fn take_part(
     mut on_event: impl FnMut(Event),
 ) -> Result<Outcome, Error> {
     let (mut interrupts, mut tidying) = (pin!(interrupts.chain(stream::pending())), None);
+    let (mut settings, has_opened) = (Cow::Borrowed(settings), Cell::new(false));
     let mut tidy_on_retirement = |event| match event {
+        Event::Opened(_) => {
+            has_opened.set(true);
+            on_event(event);
+        }
         Event::Retired => {
             let store = store.clone();
             tidying = Some(aside(async move || tidy(&store).await.ok().flatten()));
@@ -58,20 +68,44 @@ pub(super) async fn take_part(
     let limits = RecomputeLimits { layout: LayoutRequest::of_one_rank(&host.capacity), window_steps };
     let outcome = loop {
         let events = &mut tidy_on_retirement;
-        let (state, replaces) =
-            match ranvier_epoch::take_part(store, experiment, settings, host, ranks, &mut interrupts, events)
-                .await
-            {
-                Err(ranvier_epoch::Error::NotKept { state, replaces }) => (state, replaces),
-                outcome => break outcome?,
-            };
+        let need = match ranvier_epoch::take_part(
+            store,
+            experiment,
+            &settings,
+            host,
+            ranks,
+            &mut interrupts,
+            &mut *events,
+        )
+        .await
+        {
+            Err(need) if !has_opened.get() => need,
+            outcome => break outcome?,
+        };
+        let work = async {
+            match need {
+                ranvier_epoch::Error::NotKept { state, replaces } => {
+                    recompute(store, experiment, *state, replaces, limits.clone(), events).await
+                }
+                ranvier_epoch::Error::Uncounted { run, steps } => {
+                    let totals =
+                        recount(store.of_run(run), experiment, steps, limits.layout.clone(), events).await?;
+                    settings
+                        .to_mut()
+                        .recounted
+                        .extend(totals.into_iter().map(|(step, it)| ((run, step), it)));
+                    Ok(())
+                }
+                error => Err(error.into()),
+            }
+        };
         tokio::select! {
             biased;
+            done = work => done?,
             Some(interrupt) = interrupts.next() => {
                 let ending = if interrupt.is_stop() { Ending::Stopped } else { Ending::Aborted };
                 return Err(ranvier_epoch::Error::Interrupted(ending).into());
             }
-            begun = recompute(store, experiment, *state, replaces, limits.clone(), &mut tidy_on_retirement) => begun?,
         }
     };
     if outcome.ending == Ending::Finished {
@@ -95,22 +129,56 @@ pub async fn recompute(
     state: Recomputation,
     replaces: Option<RunId>,
     limits: RecomputeLimits,
-    mut on_event: impl FnMut(Event),
+    on_event: impl FnMut(Event),
 ) -> Result<(), Error> {
-    // The stores say on other threads why they wait.
+    telling(on_event, |teller| {
+        let tell = move |event| drop(teller.unbounded_send(event));
+        begin_run(store, experiment, state, replaces, limits, tell)
+    })
+    .await
+}
+
+/// The totals of the run of `store` at each of some `steps`.
+async fn recount(
+    store: Store,
+    experiment: &Experiment,
+    steps: Vec<Step>,
+    layout: LayoutRequest,
+    on_event: impl FnMut(Event),
+) -> Result<Vec<(Step, Vec<u64>)>, Error> {
+    let network = experiment.network.clone();
+    telling(on_event, |teller| {
+        aside(async move || {
+            let warn = move |text| drop(teller.unbounded_send(Event::Warning(text)));
+            let on_wait = warn.clone();
+            let store = store.with_patience(move |why| on_wait(format!("waiting for the store: {why}")));
+            let (mut recount, mut totals) = (Recount::within(layout), Vec::new());
+            for step in steps {
+                totals.push((step, recount.totals_at(&store, &network, step, Step::MAX, &warn).await?));
+            }
+            Ok(totals)
+        })
+    })
+    .await
+}
+
+/// Does some `work`, and passes on the events that it sends from any thread.
+async fn telling<F: Future>(
+    mut on_event: impl FnMut(Event),
+    work: impl FnOnce(mpsc::UnboundedSender<Event>) -> F,
+) -> F::Output {
     let (sender, mut events) = mpsc::unbounded();
-    let tell = move |event| drop(sender.unbounded_send(event));
-    let mut work = pin!(begin_run(store, experiment, state, replaces, limits, tell));
-    let begun = loop {
+    let mut work = pin!(work(sender));
+    let done = loop {
         tokio::select! {
             biased;
             Some(event) = events.next() => on_event(event),
-            begun = &mut work => break begun,
+            done = &mut work => break done,
         }
     };
     events.close();
     events.map(on_event).collect::<()>().await;
-    begun
+    done
 }
 
 async fn begin_run(

@@ -39,6 +39,7 @@ use super::stage::{Stage, changes_model};
 use super::steered::{Awaited, EditedNetwork, SteeredLaunch};
 use super::{ControlError, ControllerOptions};
 use crate::control::decode;
+use crate::results::Recount;
 use crate::{Error, Replay, StallWatch};
 
 /// How long the other machines are waited for once one has finished a launch.
@@ -79,6 +80,8 @@ struct Course {
     changed_at: Option<Step>,
     /// The step of the latest change with which it has answered a runaway.
     calmed_at: Option<Step>,
+    /// For the verdicts on steps that were computed with other options.
+    recount: Recount,
     /// Whether any call has taken the run further.
     has_computed: bool,
     /// Has the present state, if the script has read that from a run which no launch of this model could open.
@@ -344,7 +347,6 @@ impl Controller {
                 since: step,
                 edits: None,
                 steering,
-                window_steps: None,
                 has_opened: false,
             });
             (self.course.is_open, self.course.has_followed, self.course.past) = (true, false, None);
@@ -374,7 +376,9 @@ impl Controller {
             self.delete_empty_run(run).await;
         }
         if until > step {
-            self.await_verdict(until, script).await?;
+            if let Awaited::Overtaken = self.await_verdict(until, script).await? {
+                return self.catch_up().await.map(|()| Vec::new());
+            }
             self.course.has_computed = true;
             self.stage.arrive_at(until);
             self.course.steered.iter_mut().for_each(|launch| launch.edits = self.stage.edits);
@@ -500,7 +504,7 @@ impl Controller {
             let (ms, run) = (self.asked.ms(self.step()), self.machines.run.map(|run| run.to_string()));
             // The store has its own copy of a parent's state, so the parent may be gone by now.
             (request.change_at_ms, request.run_id, request.parent) = (Some(ms), run, None);
-            request.follows_runaway = self.course.calmed_at == Some(self.step());
+            request.calmed_at = self.course.calmed_at;
         } else if !request.overwrite {
             // A run of this script that has no steps gives way: it was begun by a read, or by a call that has failed.
             request.in_the_way = self.machines.opened.filter(|_| self.course.past.is_none());

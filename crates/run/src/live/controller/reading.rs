@@ -84,8 +84,8 @@ impl Controller {
     }
 
     /// No launch goes on with a run of other numerics or one that has just run away, or begins one with another model.
-    async fn stored_state(&self) -> Result<Option<Replay>, Error> {
-        let (step, Self { asked, stage, machines, .. }) = (self.step(), self);
+    async fn stored_state(&mut self) -> Result<Option<Replay>, Error> {
+        let (step, Self { asked, stage, machines, .. }) = (self.step(), &*self);
         let Some(run) = self.run_id() else {
             if asked.options.request.overwrite || machines.opened.is_some() {
                 // The launch replaces the run then.

@@ -3,9 +3,9 @@
 //! A call fails at the first verdict against its steps, whether it computes them or the store has them, in its current run or in
 //! one that the script's answer has retired. Only a call that ends just at the runaway of which the script has last heard passes.
 
-use std::future::Ready;
+use std::ops::Range;
 
-use ranvier_epoch::{Runaway, first_runaway};
+use ranvier_epoch::{RateRule, Runaway, Verdicts, first_runaway};
 use ranvier_model::Step;
 use ranvier_request::differences_after;
 use ranvier_store::{ExpectedRun, LogSummary, RunId, Store};
@@ -14,7 +14,9 @@ use super::Controller;
 use super::call::Call;
 use crate::Error;
 use crate::live::past::{Past, editor_of};
+use crate::live::steered::Awaited;
 use crate::live::{ControlError, Script};
+use crate::resources::window_length;
 
 impl Controller {
     /// Begins the present call: reads any [past](Self::is_in_the_past), and fails if the store has the call's steps and these
@@ -144,9 +146,8 @@ impl Controller {
         until: Step,
         ends_launch: bool,
     ) -> Result<Option<Runaway>, Error> {
-        let ends_launch = ends_launch && reached == until;
-        let Some(runaway) = past.first_runaway(self.stage.network(), start..reached, ends_launch).await?
-        else {
+        let end = if ends_launch { until } else { Step::MAX };
+        let Some(runaway) = self.verdict_on(&past.store, &past.history, start..reached, end).await? else {
             return Ok(None);
         };
         let failed = &mut self.course.failed;
@@ -164,7 +165,7 @@ impl Controller {
     }
 
     /// The same as [`Self::unanswered_runaway`], where the script stands at the end of its run.
-    pub(super) async fn runaway_at_end(&self) -> Result<Option<Runaway>, Error> {
+    pub(super) async fn runaway_at_end(&mut self) -> Result<Option<Runaway>, Error> {
         let (step, course) = (self.step(), &self.course);
         // Any other stretch has passed this very limit.
         let may_have = course.failed.runaway == Some(step) || course.changed_at == Some(step);
@@ -178,7 +179,7 @@ impl Controller {
 
     /// The verdict on the stretch that has just ended, unless the script has changed the model since. No launch goes on from there.
     async fn unanswered_runaway(
-        &self,
+        &mut self,
         store: &Store,
         history: &LogSummary,
     ) -> Result<Option<Runaway>, Error> {
@@ -186,7 +187,9 @@ impl Controller {
         if step == self.asked.start || self.stage.since < step && self.course.failed.runaway != Some(step) {
             return Ok(None);
         }
-        let Some(runaway) = self.verdict_on_stretch(store, history, step).await? else { return Ok(None) };
+        let Some(runaway) = self.verdict_on(store, history, step - 1..step, Step::MAX).await? else {
+            return Ok(None);
+        };
         let change = store.model_in_force(history, step).await?;
         let earlier =
             editor_of(change.map_or_else(|| history.header().model.clone(), |it| it.model))?.model();
@@ -194,21 +197,28 @@ impl Controller {
         Ok(differences.is_empty().then_some(runaway))
     }
 
-    /// That of any stretch which ends at this `step`.
-    async fn verdict_on_stretch(
-        &self,
+    /// How the script judges rates in a launch that ends at `until`, if its model has a limit.
+    fn rate_rule(&self, until: Step) -> Option<RateRule> {
+        let (network, calmed_at) = (self.stage.network(), self.course.calmed_at);
+        let window_steps = window_length(network, self.asked.options.window_ms, true).steps;
+        let verdicts = Verdicts::AtStretchEnds;
+        Some(RateRule { limit_hz: network.rate_limit_hz?, verdicts, window_steps, calmed_at, until })
+    }
+
+    /// The first verdict against some committed `steps` of a `log`, in a launch that ends at `until`.
+    async fn verdict_on(
+        &mut self,
         store: &Store,
         log: &LogSummary,
-        step: Step,
+        steps: Range<Step>,
+        until: Step,
     ) -> Result<Option<Runaway>, Error> {
-        first_runaway(
-            store,
-            log,
-            self.stage.network(),
-            step - 1..step,
-            None::<fn() -> Ready<Result<_, Error>>>,
-        )
-        .await
+        let Some(rule) = self.rate_rule(until) else { return Ok(None) };
+        let (network, recount, warn) =
+            (self.stage.network(), &mut self.course.recount, self.asked.options.warn);
+        let recount =
+            async |step| recount.totals_at(store, network, step, rule.stretch_steps(network), warn).await;
+        first_runaway(store, log, network, rule, steps, recount).await
     }
 
     /// If the steps that the ranks have just taken through `until` end a stretch of the rate limit, waits for its verdict.
@@ -216,23 +226,20 @@ impl Controller {
         &mut self,
         until: Step,
         script: &mut dyn Script,
-    ) -> Result<(), ControlError> {
-        let (step, run) =
-            (self.step(), self.run_id().filter(|_| self.stage.network().rate_limit_hz.is_some()));
-        let Some((launch, run)) = self.course.steered.as_mut().zip(run) else { return Ok(()) };
-        let store = self.asked.store.of_run(run);
-        if launch.window_steps.is_none() {
-            let log = store.existing_summary().await?;
-            launch.window_steps = Some(log.epoch().and_then(|epoch| epoch.window_steps).unwrap_or(Step::MAX));
-        }
-        let Some(end) = launch.window_steps.map(|steps| until / steps * steps).filter(|&end| step < end)
-        else {
-            return Ok(());
+    ) -> Result<Awaited<()>, ControlError> {
+        let (step, run) = (self.step(), self.run_id());
+        let stretch = self.rate_rule(Step::MAX).map(|rule| rule.stretch_steps(self.stage.network()));
+        let ends_stretch = stretch.is_some_and(|steps| step / steps < until / steps);
+        let Some((launch, run)) = self.course.steered.as_mut().zip(run).filter(|_| ends_stretch) else {
+            return Ok(Awaited::Done(()));
         };
-        launch.commit(&mut self.machines, script, until).await?;
-        match self.verdict_on_stretch(&store, &store.existing_summary().await?, end).await? {
+        if let Awaited::Overtaken = launch.commit(&mut self.machines, script, until).await? {
+            return Ok(Awaited::Overtaken);
+        }
+        let store = self.asked.store.of_run(run);
+        match self.verdict_on(&store, &store.existing_summary().await?, step..until, Step::MAX).await? {
             Some(Runaway { error, .. }) => Err(error.into()),
-            None => Ok(()),
+            None => Ok(Awaited::Done(())),
         }
     }
 
