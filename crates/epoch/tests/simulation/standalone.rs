@@ -288,6 +288,6 @@ fn the_rate_limit_looks_back_on_the_windows_of_an_earlier_launch() {
         let machine = world
             .launch(&Settings { max_rate_hz: Some(500.0), ..Settings::new(100, WindowLength::fixed(1)) });
         world.settle().await;
-        assert!(machine.error().contains("over the 2 ms ending at 5.1 ms"), "{}", machine.error());
+        assert!(machine.error().contains("over the 2 ms ending at 5 ms"), "{}", machine.error());
     });
 }
