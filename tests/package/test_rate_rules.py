@@ -1,4 +1,4 @@
-"""A verdict of the rate limit follows from the spikes and from the options of whoever asks, whatever the store holds."""
+"""A verdict of the rate limit follows from the spikes and from the options of whoever asks."""
 
 import json
 import random
