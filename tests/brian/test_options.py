@@ -101,6 +101,43 @@ def test_a_seeded_task_finds_its_store_in_any_worker(tmp_path: Path, mode: str, 
     assert len(stores_in(tmp_path / "out")) == 3
 
 
+SHARING = f"""{TRIAL}
+import concurrent.futures, multiprocessing.pool
+{{mode}}
+def task(drive, unused=None):
+    {{start}}
+    return [*trial(drive), np.random.rand()]
+if __name__ == "__main__":
+    context = multiprocessing.get_context("{{context}}")
+    with context.Pool({{workers}}) as pool:
+        seen = [*pool.map(task, [2, 2], {{chunk}}), *pool.starmap(task, [(2, 0)])]
+        seen.append(pool.apply(task, [2], dict(unused=1)))
+    with concurrent.futures.ProcessPoolExecutor({{workers}}, context) as pool:
+        seen += pool.map(task, [2, 2])
+    before = np.random.get_state()[1].tolist()
+    assert multiprocessing.pool.ThreadPool(1).map(abs, [-1]) == [1]
+    assert np.random.get_state()[1].tolist() == before
+    print(json.dumps(seen))
+"""
+
+
+@pytest.mark.parametrize(
+    ("mode", "start"), [("", "pass"), ("set_device('cpp_standalone')", "device.reinit(); device.activate()")]
+)
+def test_under_a_seed_a_task_has_the_same_numbers_in_any_worker(
+    tmp_path: Path, mode: str, start: str
+) -> None:
+    def answers(seed: str, **keys: object) -> list[list[float]]:
+        text = SHARING.format(mode=mode, start=start, **keys)
+        return list(answer_of(tmp_path, text, "--out", "out", "--seed", seed))
+
+    # One worker takes all tasks, and then each of a pool's workers has other earlier ones or none.
+    first = answers("1", context="fork", workers=1, chunk=2)
+    assert len({it for task in first for it in task}) == 3 * 6
+    assert answers("1", context="fork" if mode else "spawn", workers=2, chunk=1) == first
+    assert len(stores_in(tmp_path / "out")) == 6
+
+
 def test_workers_with_one_model_and_other_input_may_change_places(tmp_path: Path) -> None:
     text = """
 import multiprocessing

@@ -8,6 +8,7 @@ from brian2.devices.device import all_devices
 from ranvier import _command
 from ranvier._fronts import scripts
 from ranvier.brian2._device import StandIn
+from ranvier.brian2._pools import seed_tasks
 from ranvier.brian2._random import NUMBERS
 
 
@@ -33,6 +34,7 @@ def install(arguments: Namespace) -> None:
     set_device("ranvier")
     if arguments.seed is not None:
         NUMBERS.seed_all_processes(arguments.seed)
+        seed_tasks()
 
 
 if __name__ == "__main__":

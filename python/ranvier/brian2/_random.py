@@ -36,12 +36,14 @@ class RandomNumbers:
         # Whether the present program of this process has set the seed, and has not only inherited it.
         self._is_seeded_here = False
         self._state_apart: Any = None
+        # Whether it runs a task with a key, and how many keys for tasks it has given out since the seed.
+        self._is_in_task, self._keys_given = False, 0
         self._numpys_mark: object = object()
 
     def seed(self, seed: int | None) -> None:
         """Do what Brian's `seed` does."""
         self._seed, self._state_apart = secrets.randbits(128) if seed is None else int(seed), None
-        self._is_seeded_here, self.seedings = True, self.seedings + 1
+        self._is_seeded_here, self.seedings, self._keys_given = True, self.seedings + 1, 0
         if not self.is_apart:
             np.random.seed(seed)
         if is_starting():
@@ -54,12 +56,24 @@ class RandomNumbers:
 
     def inherit(self) -> None:
         """Take note that other processes have the same generators."""
-        self._is_seeded_here, self._state_apart = False, None
+        self._is_seeded_here, self._state_apart, self._is_in_task = False, None, False
         # A generator forgets its `seed_seq` when it is seeded. So this also notices `numpy.random.seed`.
         state, generator = np.random.get_state(legacy=False), type(get_bit_generator())()
         set_bit_generator(generator)
         np.random.set_state(state)
         self._numpys_mark = generator.seed_seq
+
+    def key_for_tasks(self) -> list[int]:
+        """Return one for the next tasks that a pool is given. It takes none of the script's numbers."""
+        self._keys_given += 1
+        return [mixed(word, self._seed, self._programs, self._keys_given) for word in range(4)]
+
+    def begin_task(self, key: list[int]) -> None:
+        """Turn to the numbers of a task, which owe nothing to this worker or to its earlier tasks."""
+        np.random.seed(key)
+        self._seed, self._programs, self._keys_given = int.from_bytes(np.array(key, ">u4").tobytes()), 0, 0
+        self._is_seeded_here, self._state_apart, self._is_in_task = False, None, True
+        self.seedings += 1
 
     def begin_program(self) -> None:
         """Turn to other numbers, as the next program of the C++ mode would."""
@@ -72,7 +86,7 @@ class RandomNumbers:
             yield
             return
         if self._state_apart is None:
-            place = () if self._is_seeded_here else (self._programs, worker_id())
+            place = () if self._is_seeded_here else (self._programs, [] if self._is_in_task else worker_id())
             key = [mixed(word, self._seed, place) for word in range(4)]
             self._state_apart = np.random.RandomState(key).get_state()
         scripts = np.random.get_state()
