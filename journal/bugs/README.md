@@ -448,6 +448,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A seeded Brian task did not resume in a worker that kept objects of other tasks](brian-workers-names-followed-other-tasks.md)
 - [The workers of a Brian script all took `segment000`](brian-workers-shared-a-store.md)
 - [Unfolded synapses in a random order took minutes to build](brian-unfolded-synapses-built-slowly.md)
+- [Under `--seed`, a pool's trials depended on the worker that took them](brian-pool-noise-followed-the-worker.md)
+- [What the Brian device computed depended on the CPU](brian-values-depended-on-the-cpu.md)
 
 ## Security
 

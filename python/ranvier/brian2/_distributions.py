@@ -10,6 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._fronts import portable
+
 # The engine's draws end within so many deviations of the mean.
 _NORMAL_REACH = 5.5
 
@@ -59,7 +61,10 @@ class Distribution(NamedTuple):
         while len(left):
             values[left] = low[left] + random.random(len(left)) * (high - low)[left]
             excess = (values[left] - self.middle) ** 2 - (likeliest[left] - self.middle) ** 2
-            left = left[random.random(len(left)) > np.exp(-self.is_normal * excess / (2 * self.width**2))]
+            left = left[
+                random.random(len(left))
+                > portable.exp(-self.is_normal * excess / (2 * self.width * self.width))
+            ]
         return np.clip(np.clip(values, least, most), lower, upper)
 
     def to_tree(self) -> dict[str, Any]:

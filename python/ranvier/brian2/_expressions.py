@@ -15,9 +15,11 @@ from brian2.core.variables import Constant
 from brian2.parsing.rendering import NumpyNodeRenderer
 from brian2.utils.stringtools import get_identifiers
 
+from ranvier._fronts import portable
 from ranvier.brian2._code import BUILT_IN, parse
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._integers import EXACT, as_type, checked, type_of
+from ranvier.brian2._portable import FUNCTIONS, without_powers
 from ranvier.brian2._terms import Program, Term, choice, form, number, unit_for
 
 if TYPE_CHECKING:
@@ -185,7 +187,7 @@ class Translator:
 
     def _look_up(self, array: Any, time: Term, *column: Term) -> Term:
         # Brian rounds the time to a fraction of the samples' interval that is finer than a step.
-        parts = max(int(2 ** np.ceil(np.log2(8 / self._runner.group.clock.dt_ * array.dt))), 1)
+        parts = 2 ** max(math.ceil(portable.apply("log2", 8 / self._runner.group.clock.dt_ * array.dt)), 0)
         row = form("floor(floor({} / {} + 0.5) / {})", time, array.dt / parts, parts)
         value = form(f"{self._program.table(array)}({{}}*ms{', {}' * len(column)})", row, *column)
         return value if (unit := unit_for(array.values)) == 1 else form("{} * {}", value, unit)
@@ -237,18 +239,20 @@ def _operation(operator: str, left: Term, right: Term) -> Term:
 
 
 def _binomial_chances(trials: int, chance: float) -> Iterator[float]:
-    if chance == 0:
-        yield 1.0
-        return
-    logarithm = trials * math.log1p(-chance)
-    for successes in range(trials):
-        yield math.exp(logarithm)
-        logarithm += math.log((trials - successes) / (successes + 1) * chance / (1 - chance))
+    ratios = ((trials - it) / (it + 1) * chance / (1 - chance) for it in range(trials - 1))
+    return _chances(trials * float(portable.log1p(-chance)), ratios)
 
 
 def _poisson_chances(mean: float) -> Iterator[float]:
-    for events in count():
-        yield math.exp(events * math.log(mean) - mean - math.lgamma(events + 1)) if mean else 1.0
+    return _chances(-mean, (mean / it for it in count(1)))
+
+
+def _chances(logarithm: float, ratios: Iterator[float]) -> Iterator[float]:
+    """Yield the chance with this `logarithm`, and each further one from its ratio to the last."""
+    yield float(portable.exp(logarithm))
+    for ratio in ratios:
+        logarithm += float(portable.log(ratio))
+        yield float(portable.exp(logarithm))
 
 
 def is_known(expression: str, variables: Mapping[str, Any], values: Mapping[str, Any]) -> bool:
@@ -266,16 +270,16 @@ def is_known(expression: str, variables: Mapping[str, Any], values: Mapping[str,
 
 
 def evaluate(expression: str, variables: Mapping[str, Any], values: Mapping[str, Any], owner: Any) -> Any:
-    """Work out an expression that `is_known`, as Brian does with NumPy. The `values` may be arrays."""
-    namespace: dict[str, Any] = {"logical_not": np.logical_not, "int_": np.int32, "_numpy": np}
+    """Work out an expression that `is_known`, as Brian does but on any CPU. The `values` may be arrays."""
+    namespace: dict[str, Any] = {"logical_not": np.logical_not, "int_": np.int32, "_numpy": np, **FUNCTIONS}
     for name in get_identifiers(expression):
         if name in values:
             namespace[name] = values[name]
         elif isinstance(it := variables[name], Constant):
             namespace[name] = it.value
-        else:
+        elif name not in FUNCTIONS or it is not BUILT_IN[name]:
             namespace[name] = it.implementations[NumpyCodeObject].get_code(owner)
-    return eval(NumpyNodeRenderer().render_expr(expression), namespace)
+    return eval(without_powers(NumpyNodeRenderer().render_expr(expression)), namespace)
 
 
 def constants_of(code: Any) -> dict[str, Any]:

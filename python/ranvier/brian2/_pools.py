@@ -20,7 +20,8 @@ def seed_tasks() -> None:
     """From now on, the numbers of a task follow the seed and the order in which the tasks were handed in."""
     for name in "map", "map_async", "imap", "imap_unordered", "starmap", "starmap_async":
         setattr(Pool, name, _mapping(getattr(Pool, name), are_tuples=name.startswith("star")))
-    apply, submit = Pool.apply_async, ProcessPoolExecutor.submit
+    apply: Callable[..., Any] = Pool.apply_async
+    submit: Callable[..., Any] = ProcessPoolExecutor.submit
 
     @wraps(apply)
     def apply_async(pool: Pool, func: Any, *arguments: Any, **named: Any) -> Any:
