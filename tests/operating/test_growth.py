@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 from known_issues.counting import instructions, system_calls
-from known_issues.lab import output, python
+from known_issues.lab import RANVIER, Lab, output, python
+from known_issues.models import cells, fast, network
 
 import ranvier as rv
 
@@ -142,3 +143,23 @@ def test_weights_that_were_just_set_are_read_in_proportion() -> None:
 
     ratio = work(steps=0) / work(steps=1)
     assert ratio < 1.1, f"a read before the next step takes {ratio} times the instructions of one after it"
+
+
+def test_projections_onto_equations_are_checked_in_proportion(lab: Lab) -> None:
+    """The sign of a weight chooses the receptor here, so no projection names one."""
+    receptors = {"positive": "v += weight", "negative": "v += weight"}
+    leaky = {"equations": "dv/dt = -v/10 : 1", "receptors": receptors, "threshold": "v > 1", "reset": "v = 0"}
+    own = {"equations": "w : 1", "on_pre": "w += 1e-6", "weights": {"min": 0, "max": 1}}
+
+    def work(count: int) -> int:
+        """Of so many projections, in a model whose stimulus grows with them."""
+        drive = {"rate": {"times": list(range(40 * count)), "values": [1, 0] * 20 * count}, "weight": 1}
+        population = cells("P", 1, model="leaky", poisson=[drive])
+        projections = [fast("P", "P", 0, synapse_model="own")] * count
+        model = network(
+            [population], projections, neuron_models={"leaky": leaky}, synapse_models={"own": own}
+        )
+        return instructions(RANVIER, "synapses", lab.file_of(model), "--digest")
+
+    few, more, most = map(work, [10, 110, 210])
+    assert most - more < 1.3 * (more - few)

@@ -75,8 +75,10 @@ fn chosen_receptor(table: Node, target: &Dynamics, weight: &NeuronValue) -> Resu
 
 /// Whether the projection in a `table` ends on an ordered receptor of its `target`.
 pub(super) fn is_ordered(table: Node, target: &Dynamics) -> bool {
-    matches!(target, Dynamics::Equations(model)
-        if named_receptor(table, model).is_ok_and(|nth| model.compiled.ordered_receptors.contains(&nth)))
+    let Dynamics::Equations(model) = target else { return false };
+    // A sound projection must not get as far as an error, since finding the place of one searches the whole model.
+    (table.get("receptor").is_some() || model.compiled.receptors.len() == 1)
+        && named_receptor(table, model).is_ok_and(|nth| model.compiled.ordered_receptors.contains(&nth))
 }
 
 fn named_receptor(table: Node, model: &EquationModel) -> Result<usize> {
