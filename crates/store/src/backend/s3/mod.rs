@@ -1,5 +1,6 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
+mod acknowledging;
 mod clock;
 mod copies;
 mod gateways;

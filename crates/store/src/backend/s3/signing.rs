@@ -24,6 +24,7 @@ use object_store::client::{
 };
 use sha2::{Digest, Sha256};
 
+use super::acknowledging::acknowledge;
 use super::clock::ServiceClock;
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
@@ -164,6 +165,7 @@ impl Signed<HttpClient> {
         }
         let sent = SystemTime::now();
         let response = self.http.execute(request).await?;
+        acknowledge(&response);
         let header = |name| response.headers().get(name)?.to_str().ok();
         self.signer.is_of_ceph.fetch_or(header("x-rgw-object-type").is_some(), Relaxed);
         if let Some(date) = header("date").and_then(|date| httpdate::parse_http_date(date).ok()) {
