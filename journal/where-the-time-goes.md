@@ -218,3 +218,9 @@ It works on 18 to 24 machines, whose ranks are in their engines for half of the 
 | large: the last save | 82, at its limit | a quicker store |
 | long: steps | 17 for 2.5 | The ranks' work alone takes 10 s, in a profile in which no loop has over a tenth |
 | long: the launch | 6 for 0.3 | fewer rounds on the store, and building while the delays are measured |
+
+## At the start of the work on the launch, the loss and the slow machines
+
+**The question,** written first. Where does the time of both targets go in 8f37f271, with a working machine lost, and why do 1,024 processes take so much longer than 32?
+What rate does the store take from plain uploads, on which the limit of the last save rests? One host has neither the memory nor 32 hosts that are late independently, so it takes the targets' own 32 machines of 8 cores, and the store of 16 small ones.
+The seeds were drawn first: 536090 for `learning.py`, and 190138 for `memory.py`.
