@@ -82,6 +82,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Planning by the tail of the delays](planning-by-the-tail.md)
 - [How many machines should work](how-many-machines.md)
 - [Cores that stay awake](cores-that-stay-awake.md)
+- [A core for each thread](a-core-for-each-thread.md)
 - [Twins: two machines for each slice](twins.md)
 - [Planning in proportion to the model and the machines](planning-in-proportion.md)
 - [Areas that short delays join share a machine](partitioning-by-delays.md)

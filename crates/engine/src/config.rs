@@ -54,7 +54,8 @@ pub struct Config {
     /// received that many steps later than others of their populations, and count as that much younger in
     /// [`Engine::received_through`](crate::Engine::received_through).
     pub far_sources: Vec<(Range<NeuronId>, Step)>,
-    /// Whether the caller keeps idle cores running. Waking a thread is then cheap, so threads without work sleep at once.
+    /// Whether the caller keeps idle cores running. Waking a thread is then cheap, so threads without work sleep at once,
+    /// and each stays on a core of its own.
     pub cores_stay_awake: bool,
     /// If it is set, the blocks' times are drawn from it and not measured. A test then has the same blocks whatever else its host does.
     pub cost_seed: Option<u64>,

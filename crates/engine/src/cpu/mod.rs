@@ -12,6 +12,7 @@ mod junctions;
 mod live;
 mod output;
 mod parker;
+mod pinning;
 mod progress;
 mod saving;
 mod scheduler;
@@ -260,7 +261,7 @@ impl Engine for CpuEngine {
             assert_eq!(step, self.step, "a state is good for one step only");
             self.check_loaded()?;
         }
-        self.scheduler.sleeps_at_once.store(config.cores_stay_awake, Relaxed);
+        self.scheduler.cores_stay_awake.store(config.cores_stay_awake, Relaxed);
         let is_same =
             seeds == self.builder.seeds && (Arc::ptr_eq(&network, &self.network) || network == self.network);
         let keeps_blocks = is_same || self.builder.suits([&self.network, &network], seeds);

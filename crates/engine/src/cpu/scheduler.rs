@@ -24,6 +24,7 @@ use ranvier_model::Step;
 use super::block::{Block, ThreadScratch};
 use super::contention::{ContentionMeter, CoreClock};
 use super::parker::Parker;
+use super::pinning::Pinned;
 use crate::delivery::SpikeHistory;
 use crate::sync::{AtomicBool, AtomicU32, AtomicUsize, Instant};
 
@@ -58,8 +59,8 @@ pub struct Scheduler {
     meeting: AtomicU32,
     /// Whether the engine's caller is inside a call that takes steps, or is likely to be back at once.
     pub is_called: AtomicBool,
-    /// Whether an idle thread sleeps where it would offer its core to others, which would hand it to a spinner.
-    pub sleeps_at_once: AtomicBool,
+    /// See [`Config::cores_stay_awake`](crate::Config::cores_stay_awake).
+    pub cores_stay_awake: AtomicBool,
     /// How many threads may work. The others wait in `surplus`.
     threads: AtomicUsize,
     /// Raised to have the threads let go of the blocks, and look anew which are theirs.
@@ -116,6 +117,8 @@ impl Scheduler {
         self.meeting.store(meeting, Release);
         self.until.store(until, Release);
         self.parker.wake_all();
+        // Between the calls the caller starts other threads, which must not inherit its core.
+        let _pinned = self.pinned_threads().and_then(|threads| Pinned::new(0, threads));
         let is_stopped = || self.stopped.load(Acquire);
         let behind = Cell::new(&shared.blocks[..]);
         let is_over = || {
@@ -145,7 +148,12 @@ impl Scheduler {
         let (mut worker, is_stopped) =
             (Worker { number, ..Worker::default() }, || self.stopped.load(Acquire));
         let is_wanted = || number < self.threads.load(Acquire);
+        let (mut pinned_threads, mut _pinned) = (None, None);
         while !is_stopped() {
+            if pinned_threads != self.pinned_threads() {
+                (pinned_threads, _pinned) = (self.pinned_threads(), None);
+                _pinned = pinned_threads.and_then(|threads| Pinned::new(number, threads));
+            }
             if !is_wanted() {
                 self.surplus.park_unless(|| is_stopped() || is_wanted());
             } else if !self.take_turn(&mut worker) {
@@ -153,6 +161,11 @@ impl Scheduler {
                 self.parker.park_unless(|| is_stopped() || has_work());
             }
         }
+    }
+
+    /// How many threads work, if each should stay on a core of its own.
+    fn pinned_threads(&self) -> Option<usize> {
+        self.cores_stay_awake.load(Relaxed).then(|| self.threads.load(Relaxed))
     }
 
     /// Works until the generation changes. Returns `false` if it gave up sooner, after a long time without work.
@@ -317,9 +330,9 @@ impl<'a> Turn<'a> {
     /// Spins until it has work of its own again, or has done some for another thread. Returns `false` if it gives up.
     fn idle(&mut self, is_over: impl Fn() -> bool) -> bool {
         let (began, mut seen_ready) = (Instant::now(), None::<(usize, Step)>);
-        let Scheduler { is_called, sleeps_at_once, .. } = self.scheduler;
+        let Scheduler { is_called, cores_stay_awake, .. } = self.scheduler;
         let sleep_after = || {
-            if sleeps_at_once.load(Relaxed) {
+            if cores_stay_awake.load(Relaxed) {
                 YIELD_AFTER
             } else if is_called.load(Relaxed) {
                 SLEEP_AFTER

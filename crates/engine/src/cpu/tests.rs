@@ -376,3 +376,33 @@ fn a_kept_engine_forgets_as_a_resumed_one_once_the_pairing_time_of_another_proje
     });
     assert!(kept == resumed);
 }
+
+#[test]
+fn on_awake_cores_a_thread_stays_on_its_own_and_the_caller_has_all_between_its_calls() {
+    use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+    use nix::unistd::Pid;
+
+    let (this_thread, mut two_cores) = (Pid::from_raw(0), CpuSet::new());
+    let cores = pinning::cores_of(&sched_getaffinity(this_thread).unwrap());
+    let [first, second, ..] = cores[..] else { return };
+    [first, second].into_iter().for_each(|core| two_cores.set(core).unwrap());
+    sched_setaffinity(this_thread, &two_cores).unwrap();
+
+    let model = json!({"populations": [{"name": "E", "size": 200_000, "model": "iaf_psc_exp"}]});
+    let network = Arc::new(Model::from_json(&model.to_string()).unwrap().check().unwrap());
+    let config = Config { threads: 2, cores_stay_awake: true, cost_seed: Some(1), ..Config::default() };
+    let mut engine = CpuEngine::build(network, 7, std::slice::from_ref(&(0..200_000)), &config, 0).unwrap();
+    let is_a_thread_pinned = || {
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap();
+        let statuses = tasks.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("status")).ok());
+        statuses.into_iter().any(|it| {
+            it.starts_with("Name:\tengine\n") && it.contains(&format!("Cpus_allowed_list:\t{second}\n"))
+        })
+    };
+    let pinned_at = (1..100_000).find(|&step| {
+        engine.advance(step, &mut Vec::new()).unwrap();
+        assert_eq!(sched_getaffinity(this_thread).unwrap(), two_cores);
+        is_a_thread_pinned()
+    });
+    assert!(pinned_at.is_some());
+}

@@ -8,6 +8,8 @@ mod history;
 mod parker;
 #[path = "../../src/delivery/payloads.rs"]
 mod payloads;
+#[path = "../../src/cpu/pinning.rs"]
+mod pinning;
 #[path = "../../src/cpu/progress.rs"]
 mod progress;
 #[path = "../../src/cpu/scheduler.rs"]

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fs, hint, io};
+use std::{fs, io};
 
 use nix::libc;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -32,7 +32,7 @@ fn is_host_busy(stat: &str) -> bool {
     matches!(ticks[..], [user, _, system, _, _, _, _, stolen, ..] if stolen > STOLEN_SHARE * (user + system))
 }
 
-/// One spinning thread on each core. They are of the kernel's idle class, so any other thread of their cgroup takes their core at once.
+/// One spinning thread on each core. They are of the kernel's idle class, and keep offering their core to any other thread.
 pub struct AwakeCores {
     spinners: Vec<Thread>,
     /// The spinners end when this is dropped. They are not joined, since a busy core may not run them for a long time.
@@ -53,7 +53,8 @@ impl AwakeCores {
                     thread::park();
                     let began = Instant::now();
                     while owner.strong_count() > 0 && began.elapsed() < AWAKE_FOR {
-                        hint::spin_loop();
+                        // The kernel now and then prefers even an idle thread to one with work, and would let it run for milliseconds.
+                        thread::yield_now();
                     }
                 }
             };
