@@ -17,6 +17,9 @@ pub struct Effort {
     pub step: Step,
     /// See [`Measured::busy_s`].
     pub busy_s: f64,
+    /// See [`Measured::queued_s`].
+    #[serde(default)]
+    pub queued_s: f64,
     /// By the place of each other machine: how long it has waited for that one's spikes.
     #[serde(default)]
     pub held_up_ms: BTreeMap<usize, u64>,
@@ -43,6 +46,7 @@ pub(crate) fn measured_between(before: &Efforts, after: &Efforts, plan: &Plan) -
         steps: steps.clone(),
         spikes: vec![0; plan.rates_hz().len()],
         busy_s: vec![0.0; plan.ranks() as usize],
+        queued_s: vec![0.0; plan.ranks() as usize],
         synaptic_events: vec![0; plan.ranks() as usize],
         ..Measured::default()
     };
@@ -50,6 +54,7 @@ pub(crate) fn measured_between(before: &Efforts, after: &Efforts, plan: &Plan) -
         let scale = steps.len() as f64 / f64::from(new.step - old.step);
         let scaled = |new: u64, old: u64| (scale * new.saturating_sub(old) as f64) as u64;
         *measured.busy_s.get_mut(rank as usize)? = scale * (new.busy_s - old.busy_s).max(0.0);
+        measured.queued_s[rank as usize] = scale * (new.queued_s - old.queued_s);
         let held_up_s = new.held_up_ms.iter().map(|(machine, &ms)| {
             (*machine, scaled(ms, *old.held_up_ms.get(machine).unwrap_or(&0)) as f64 / 1e3)
         });

@@ -56,6 +56,9 @@ pub(crate) struct Heartbeat {
     /// How long ago its process last stood still for half a second or so, if it ever has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub since_pause: Option<Duration>,
+    /// How long all such pauses have lasted.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub pauses: Duration,
     /// How often its ranks have been restarted.
     #[serde(rename = "crew")]
     pub restarts: u32,
@@ -235,6 +238,7 @@ impl Heartbeat {
             leaving: false,
             has_lost_controller: false,
             since_pause: None,
+            pauses: Duration::ZERO,
             restarts: 0,
             listeners: None,
             links_down: Vec::new(),

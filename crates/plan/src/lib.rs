@@ -39,7 +39,7 @@ mod vacancy;
 pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};
 pub use delays::{DelayHistogram, Delays};
-pub use lasting::RunTimes;
+pub use lasting::{RunTimes, least_handover_s};
 pub use machine::Machine;
 pub use memory::{Memory, Unlimited};
 pub use neurons::{has_neuron, neurons_among, neurons_without};

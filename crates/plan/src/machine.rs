@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Delays, Rank};
 
+/// An earlier probation is forgotten once so many times its length have passed since it began.
+const TERMS_TO_FORGET: f32 = 4.0;
+
 /// A host, with the ranks that it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -53,6 +56,11 @@ impl Machine {
     /// Whether it has held the others up of late. It then gets no neurons, unless they lack the memory.
     pub fn is_on_probation(&self) -> bool {
         self.quiet_s < self.probation_s
+    }
+
+    /// Whether it is on probation, or has been not long ago.
+    pub(crate) fn is_remembered(&self) -> bool {
+        self.quiet_s < TERMS_TO_FORGET * self.probation_s
     }
 
     /// The same if it were neither slower nor later than is usual.

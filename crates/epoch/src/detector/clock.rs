@@ -13,6 +13,8 @@ pub(super) struct ObserverClock {
     credit: Duration,
     /// When it last found that it had stood still.
     last_stop: Option<Instant>,
+    /// How long all its stops have lasted.
+    pub stopped_for: Duration,
 }
 
 impl ObserverClock {
@@ -32,7 +34,9 @@ impl ObserverClock {
 
     pub fn advance(&mut self, now: Instant) {
         let passed = self.last_advance.replace(now).map_or(Duration::ZERO, |last| now - last);
-        self.last_stop = (passed > self.credit).then_some(now).or(self.last_stop);
+        if passed > self.credit {
+            (self.last_stop, self.stopped_for) = (Some(now), self.stopped_for + passed);
+        }
         let passed = passed.min(self.credit);
         self.credit -= passed;
         self.now += passed;

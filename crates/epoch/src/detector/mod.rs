@@ -127,6 +127,11 @@ impl FailureDetector {
         self.direct_clock.since_stop()
     }
 
+    /// How long all such pauses have lasted.
+    pub fn own_pauses(&self) -> Duration {
+        self.direct_clock.stopped_for
+    }
+
     // Who is watched
 
     /// For a machine that the store names.

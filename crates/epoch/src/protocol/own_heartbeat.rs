@@ -88,6 +88,7 @@ impl Knowledge<'_> {
         (self.heartbeat.number, self.heartbeat.unix_ms) = (self.heartbeat.number + 1, unix_ms);
         self.heartbeat.run_size = self.run_size();
         self.heartbeat.since_pause = self.detector.since_own_pause();
+        self.heartbeat.pauses = self.detector.own_pauses();
         // A machine that pauses may miss an epoch, and must not come back as a newcomer without its probation.
         if let Some(planned) = self.log.epoch.as_ref().and_then(|epoch| epoch.planned_machine(self.id())) {
             let own = &mut self.heartbeat.capacity;

@@ -7,7 +7,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::{Machine, Measured, Plan};
+use ranvier_plan::{Machine, Measured, Plan, least_handover_s};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -50,6 +50,8 @@ pub(crate) struct Planner<'a> {
     measured: (u64, Step),
     /// Where the next stretch of that epoch begins.
     efforts: Efforts,
+    /// By the id of each member: its [pauses](Heartbeat::pauses) when the balancer last looked.
+    pauses: BTreeMap<u64, Duration>,
     /// The latest recovery of which it has asked what should follow.
     followed_recovery: u64,
 }
@@ -79,6 +81,7 @@ impl<'a> Planner<'a> {
             unweighed: None,
             measured: (0, 0),
             efforts: Efforts::new(),
+            pauses: BTreeMap::new(),
             followed_recovery: 0,
         }
     }
@@ -208,6 +211,7 @@ impl<'a> Planner<'a> {
             spikes: commit.activity.counts.clone(),
             held_up_s,
             busy_s,
+            queued_s: timing.queued_us.iter().map(|&us| us as f64 / 1e6).collect(),
             synaptic_events,
             wall_s: (wall_s - storing_s).max(0.0),
             round_trips_s: links.collect(),
@@ -252,6 +256,7 @@ impl<'a> Planner<'a> {
             measured.wall_s += earlier.wall_s;
             add(&mut measured.spikes, &earlier.spikes);
             add(&mut measured.busy_s, &earlier.busy_s);
+            add(&mut measured.queued_s, &earlier.queued_s);
             add_by_key(&mut measured.held_up_s, earlier.held_up_s.into_iter());
             add(&mut measured.synaptic_events, &earlier.synaptic_events);
         }
@@ -267,11 +272,24 @@ impl<'a> Planner<'a> {
             view.now + HELD_UP.1 * u32::from(is_held_up) >= self.rests_until && self.open.is_none()
         };
         let Some(measured) = self.unweighed.take_if(is_due) else { return };
-        let last_pause_s = |id| Some(view.heartbeat(id)?.since_pause?.as_secs_f64());
-        let last_pauses_s =
-            epoch.ids().enumerate().filter_map(|(place, id)| Some((place, last_pause_s(id)?)));
-        let window = Measured { last_pauses_s: last_pauses_s.collect(), spares: spares(), ..measured };
-        self.ask(Some(epoch), || Some(Question::Proposal { plan: plan.clone(), window, until: epoch.until }));
+        let (mut window, mut reached) = (Measured { spares: spares(), ..measured }, None::<Step>);
+        let earlier_pauses = std::mem::take(&mut self.pauses);
+        for (place, heartbeat) in
+            epoch.ids().enumerate().filter_map(|(place, id)| Some((place, view.heartbeat(id)?)))
+        {
+            let earlier = *earlier_pauses.get(&heartbeat.id()).unwrap_or(&heartbeat.pauses);
+            self.pauses.insert(heartbeat.id(), heartbeat.pauses);
+            window.paused_s.insert(place, heartbeat.pauses.saturating_sub(earlier).as_secs_f64());
+            window.last_pauses_s.extend(heartbeat.since_pause.map(|since| (place, since.as_secs_f64())));
+            reached = reached.max(heartbeat.step.filter(|_| heartbeat.epoch == epoch.number));
+        }
+        // Machines agree on a move through the store, and stand still meanwhile.
+        if plan.machines().len() + window.spares.len() > 1 {
+            window.move_s = window.move_s.max(least_handover_s(plan.machines()));
+        }
+        // The steps that the ranks have taken since the window cannot repay a move.
+        let until = epoch.until.saturating_sub(reached.unwrap_or(0).saturating_sub(window.steps.end));
+        self.ask(Some(epoch), || Some(Question::Proposal { plan: plan.clone(), window, until }));
     }
 }
 

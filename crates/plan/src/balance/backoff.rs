@@ -28,9 +28,13 @@ pub(super) struct MoveBackoff([Vec<f64>; 3]);
 
 impl MoveBackoff {
     pub fn threshold_s(&self, cause: Cause, now_s: f64, move_s: f64) -> f64 {
+        move_s.max(LEAST_MOVE_S) * self.patience(cause, now_s)
+    }
+
+    /// How many times as long as the first the next move has to wait.
+    pub fn patience(&self, cause: Cause, now_s: f64) -> f64 {
         let is_recent = |then_s: &&f64| now_s - **then_s < MEMORY_S[cause as usize];
-        move_s.max(LEAST_MOVE_S)
-            * GROWTH.powi(self.0[cause as usize].iter().rev().take_while(is_recent).count() as i32)
+        GROWTH.powi(self.0[cause as usize].iter().rev().take_while(is_recent).count() as i32)
     }
 
     /// The plan has changed, for this cause if it was for one of them.

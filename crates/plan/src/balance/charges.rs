@@ -1,11 +1,11 @@
-//! Charges each machine the waiting that it has caused.
+//! Charges machines the time that they have cost the run. That has two parts.
 //!
-//! Each rank measures how long it waits for each other machine. That alone would blame the wrong ones: equals wait for each
-//! other, one with little to do waits for anybody, and one that passes spikes on is late whenever its source is. So a wait
-//! counts only with further evidence:
-//!
-//! - The awaited machine has computed for longer than the waiting one, or is known to have paused or to have a poor link.
-//! - Or most of the machines that it exchanges spikes with wait longer for it than it does for them.
+//! - **Slowness.** No step is over before the busiest machine is done. So some machines together are charged how much sooner that
+//!   would have been, had sound machines computed their neurons.
+//! - **Lateness.** Each rank measures how long it waits for each other machine, beyond the time for which that one computes
+//!   longer. That alone would blame the wrong ones: equals wait for each other, and one that passes spikes on is late whenever its
+//!   source is. So a wait counts only if the awaited machine is known to have paused or to have a poor link, or if most of its
+//!   partners wait longer for it than it does for them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::zip;
@@ -18,22 +18,30 @@ use crate::{Pattern, Plan};
 /// Windows take a second or more, so these cover at least ten minutes.
 const MOST_WINDOWS: usize = 600;
 /// Some neurons take up to this many times what the forecast says, on any machine.
-const FORECAST_ERROR: f64 = 1.3;
+pub(super) const FORECAST_ERROR: f64 = 1.3;
+/// A machine shares its cores with another program if it queues for them for this share of the time more than a sound one.
+const CROWDED: f64 = 0.15;
 
 /// The charges of the latest windows of one plan.
 #[derive(Default)]
-pub(super) struct Ledger(VecDeque<Charges>);
+pub(super) struct Ledger {
+    windows: VecDeque<Charges>,
+    /// When remedies for them were last weighed.
+    pub last_weighed_s: f64,
+}
 
 /// Those of one window. The lists are by machine.
 pub(super) struct Charges {
     pub steps: f64,
     pub wall_s: f64,
-    /// The waiting that a machine caused, for any reason.
-    pub caused_s: Vec<f64>,
-    /// The part of that which another machine in its place would not have caused. A hot spot is nobody's fault.
-    pub fault_s: Vec<f64>,
-    /// The part of that in turn which came from its computing slowly, while it had a full share of the work.
-    pub slowness_s: Vec<f64>,
+    /// How long a machine computed.
+    pub busy_s: Vec<f64>,
+    /// The part of that which a sound machine in its place would not have taken. A hot spot is nobody's fault.
+    excess_s: Vec<f64>,
+    /// The waiting for it that its computing does not explain.
+    late_s: Vec<f64>,
+    /// Whether less work would shorten its excess. It has had a full share, and has neither paused nor queued for its cores.
+    is_plainly_slow: Vec<bool>,
 }
 
 /// What a remedy would have saved, had it been taken at the best moment in the past.
@@ -50,71 +58,125 @@ pub(super) struct Saving {
 struct Conduct {
     /// How long it waited for each other machine.
     waits_s: BTreeMap<usize, f64>,
-    /// How long it computed, and how long a usual machine would have for the same neurons. Both are zero if it stood by.
+    /// How long it computed, and how long a sound machine would have for the same neurons. Both are zero if it stood by.
     busy_s: f64,
-    usual_s: f64,
+    sound_s: f64,
+    /// How long it waited for a core that another program had taken, and how long it stood still.
+    queued_s: f64,
+    paused_s: f64,
     /// It has paused, or its link is poor.
     is_known_late: bool,
 }
 
 impl Charges {
-    /// `usual_s` has, by machine, how long a usual machine would compute in a step of this `window`.
-    pub fn new(plan: &Plan, window: &Measured, usual_s: &[f64]) -> Self {
+    /// `sound_s` has, by machine, how long a sound one in its place would compute in a step of this `window`. Taking up to `doubt`
+    /// times as long is put down to its neurons.
+    pub fn new(plan: &Plan, window: &Measured, sound_s: &[f64], doubt: f64) -> Self {
         let (hosts, steps) = (hosts(&plan.machines), window.steps.len() as f64);
         let conduct = |place: usize| Conduct {
-            usual_s: steps * usual_s[place],
+            sound_s: steps * sound_s[place],
+            paused_s: window.paused_s.get(&place).copied().unwrap_or(0.0),
             is_known_late: window.quiet_s(place) < window.wall_s
                 || plan.machines[place].extra_latency_s > 0.0,
             ..Conduct::default()
         };
-        let mut machines = Vec::from_iter((0..usual_s.len()).map(conduct));
-        for (&host, busy_s) in zip(&hosts, &window.busy_s).filter(|(host, _)| usual_s[**host] > 0.0) {
+        let mut machines = Vec::from_iter((0..sound_s.len()).map(conduct));
+        for (&host, busy_s) in zip(&hosts, &window.busy_s).filter(|(host, _)| sound_s[**host] > 0.0) {
             machines[host].busy_s = busy_s.min(window.wall_s).max(machines[host].busy_s);
         }
-        for (&(rank, awaited), wait_s) in window.held_up_s.iter().filter(|it| it.0.1 < usual_s.len()) {
+        for (&host, queued_s) in zip(&hosts, &window.queued_s) {
+            machines[host].queued_s = queued_s.max(machines[host].queued_s);
+        }
+        for (&(rank, awaited), wait_s) in window.held_up_s.iter().filter(|it| it.0.1 < sound_s.len()) {
             if let Some(&waiter) = hosts.get(rank as usize) {
                 let longest_s = machines[waiter].waits_s.entry(awaited).or_default();
                 *longest_s = wait_s.min(window.wall_s).max(*longest_s);
             }
         }
-        Self::of(&machines, plan.pattern() == Some(Pattern::Hub), steps, window.wall_s)
+        Self::of(&machines, plan.pattern() == Some(Pattern::Hub), doubt, steps, window.wall_s)
     }
 
     /// If there `are_hubs`, those seem as late as any machine could, since all spikes come through them.
-    fn of(machines: &[Conduct], are_hubs: bool, steps: f64, wall_s: f64) -> Self {
-        let working = || machines.iter().enumerate().filter(|(_, it)| it.busy_s > 0.0);
-        let median_busy_s = median(working().map(|(_, it)| it.busy_s));
-        // Of a wait that counts, the whole and the part which is the fault of the awaited machine.
-        let parts_s = |waiter: &Conduct, awaited: &Conduct, wait_s: f64| {
-            let fair_s = excused_s(awaited.busy_s, awaited.usual_s.max(median_busy_s));
-            let excused = (fair_s - waiter.busy_s).max(0.0) / wait_s.max(awaited.busy_s - waiter.busy_s);
-            if wait_s > 0.0 { [wait_s, wait_s * (1.0 - excused)] } else { [0.0; 2] }
+    fn of(machines: &[Conduct], are_hubs: bool, doubt: f64, steps: f64, wall_s: f64) -> Self {
+        let working = || machines.iter().filter(|it| it.busy_s > 0.0);
+        let crowded_s = lower_quartile(working().map(|it| it.queued_s)) + CROWDED * wall_s;
+        let usual_s = median(working().map(|it| it.sound_s));
+        let stalls = |it: &Conduct| it.queued_s > crowded_s || it.paused_s > 0.0;
+        let excess_s = |it: &Conduct| {
+            let excess_s = (it.busy_s - it.sound_s).max(0.0);
+            // The forecast knows least of a hot spot.
+            let doubt = (it.sound_s / usual_s).clamp(doubt, FORECAST_ERROR);
+            // The benefit of the doubt fades out beyond that, and a machine that is seen to stall gets none.
+            let beyond_doubt_s = 2.0 * (it.busy_s - doubt * it.sound_s).max(0.0);
+            if stalls(it) { excess_s } else { excess_s.min(beyond_doubt_s) }
         };
-        let mut charged_s = [vec![0.0; machines.len()], vec![0.0; machines.len()]];
-        let mut charge = |place: usize, times_s: [f64; 2]| {
-            zip(&mut charged_s, times_s).for_each(|(all_s, time_s)| all_s[place] = time_s.max(all_s[place]));
+        // A machine that computes alone has no peer to wait for it, or to show what a sound one takes. Its own clock has to tell.
+        let (excess_s, late_s) = match working().count() {
+            1 => machines.iter().map(|it| (0.0, it.paused_s.min(it.busy_s))).unzip(),
+            _ => (machines.iter().map(excess_s).collect(), lateness_s(machines, are_hubs)),
         };
-        for (place, machine) in working() {
-            for (&other, &wait_s) in &machine.waits_s {
-                let awaited = &machines[other];
-                let most_s = if awaited.is_known_late { wait_s } else { awaited.busy_s - machine.busy_s };
-                charge(other, parts_s(machine, awaited, wait_s.min(most_s)));
-            }
-            let partners = machine.waits_s.keys().map(|&it| &machines[it]).filter(|_| !are_hubs);
-            let views_s =
-                Vec::from_iter(partners.map(|it| parts_s(it, machine, it.lateness_s(place, machine))));
-            charge(place, [0, 1].map(|part| median(views_s.iter().map(|it| it[part]))));
+        Self {
+            steps,
+            wall_s,
+            busy_s: machines.iter().map(|it| it.busy_s).collect(),
+            excess_s,
+            late_s,
+            is_plainly_slow: machines
+                .iter()
+                .map(|it| FORECAST_ERROR * it.sound_s > usual_s && !stalls(it))
+                .collect(),
         }
-        let [caused_s, mut fault_s] = charged_s;
-        // On a noisy network every machine is late now and then, and so would be any that replaced it.
-        let median_fault_s = median(working().map(|(place, _)| fault_s[place]));
-        fault_s.iter_mut().for_each(|it| *it = (*it - median_fault_s).max(0.0));
-        let slowness_s = zip(machines, &fault_s).map(|(it, &fault_s)| {
-            let has_full_share = FORECAST_ERROR * it.usual_s > median_busy_s;
-            if has_full_share { (it.busy_s - median_busy_s).clamp(0.0, fault_s) } else { 0.0 }
-        });
-        Self { steps, wall_s, slowness_s: slowness_s.collect(), caused_s, fault_s }
     }
+
+    /// How much shorter the window would have been with sound machines in the place of the `laggards`.
+    pub fn fault_s(&self, laggards: &[usize]) -> f64 {
+        let mut busy_s = self.busy_s.clone();
+        laggards.iter().for_each(|&it| busy_s[it] -= self.excess_s[it]);
+        let late_s: f64 = laggards.iter().map(|&it| self.late_s[it]).sum();
+        (self.longest_s() - greatest(busy_s.into_iter()) + late_s).min(self.wall_s)
+    }
+
+    /// What the machine at this `place` would cost if all others were sound, and just as busy.
+    pub fn own_fault_s(&self, place: usize) -> f64 {
+        self.excess_s[place] + self.late_s[place]
+    }
+
+    /// The part of that which a smaller share would cure.
+    pub fn curable_s(&self, place: usize) -> f64 {
+        if self.is_plainly_slow[place] { self.excess_s[place] } else { 0.0 }
+    }
+
+    /// How long the busiest machine computed.
+    pub fn longest_s(&self) -> f64 {
+        greatest(self.busy_s.iter().copied())
+    }
+
+    /// How much longer that is than the mean of those that work. No other shares for the same machines would have saved more.
+    pub fn imbalance_s(&self) -> f64 {
+        let working = self.busy_s.iter().filter(|&&it| it > 0.0);
+        self.longest_s() - working.clone().sum::<f64>() / working.count().max(1) as f64
+    }
+}
+
+/// By machine: how long the others have waited for it, beyond the time for which it computed longer than they did.
+fn lateness_s(machines: &[Conduct], are_hubs: bool) -> Vec<f64> {
+    let working = || machines.iter().enumerate().filter(|(_, it)| it.busy_s > 0.0);
+    let unexplained_s = |waiter: &Conduct, awaited: &Conduct, wait_s: f64| {
+        (wait_s - (awaited.busy_s - waiter.busy_s).max(0.0)).max(0.0)
+    };
+    let [mut known_s, mut suspected_s] = [(); 2].map(|()| vec![0.0; machines.len()]);
+    for (place, machine) in working() {
+        for (&other, &wait_s) in machine.waits_s.iter().filter(|it| machines[*it.0].is_known_late) {
+            known_s[other] = unexplained_s(machine, &machines[other], wait_s).max(known_s[other]);
+        }
+        let partners = machine.waits_s.keys().map(|&it| &machines[it]).filter(|_| !are_hubs);
+        suspected_s[place] =
+            median(partners.map(|it| unexplained_s(it, machine, it.lateness_s(place, machine))));
+    }
+    // On a noisy network every machine is late now and then, and so would be any that replaced it.
+    let sound_s = lower_quartile(working().map(|(place, _)| known_s[place]));
+    let noise_s = median(working().map(|(place, _)| suspected_s[place]));
+    zip(known_s, suspected_s).map(|(known_s, it)| (known_s - sound_s).max(it - noise_s).max(0.0)).collect()
 }
 
 impl Conduct {
@@ -131,32 +193,48 @@ impl Conduct {
     }
 }
 
-/// The part of the time for which a machine was `busy_s` that is not its fault, if a usual one would have taken `usual_s`. That
-/// is all of it within the error of the forecast, and only the usual time far beyond.
-fn excused_s(busy_s: f64, usual_s: f64) -> f64 {
-    (2.0 * FORECAST_ERROR * usual_s - busy_s).max(usual_s).min(busy_s)
-}
-
 /// Of two in the middle it is the lesser, and of none it is zero.
 fn median(values: impl Iterator<Item = f64>) -> f64 {
+    quantile(values, 2)
+}
+
+/// What a sound machine has of something bad. That holds even if three quarters of the machines are not sound.
+pub(super) fn lower_quartile(values: impl Iterator<Item = f64>) -> f64 {
+    quantile(values, 4)
+}
+
+/// The value at which the least of so many `parts` ends.
+fn quantile(values: impl Iterator<Item = f64>, parts: usize) -> f64 {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
-    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+    values.get(values.len().saturating_sub(1) / parts).copied().unwrap_or(0.0)
 }
 
 impl Ledger {
     pub fn push(&mut self, charges: Charges) {
-        self.0.push_back(charges);
-        self.0.drain(..self.0.len().saturating_sub(MOST_WINDOWS));
+        self.windows.push_back(charges);
+        self.windows.drain(..self.windows.len().saturating_sub(MOST_WINDOWS));
     }
 
-    /// The places of at `most` so many machines, the one that is most at fault first. Each has this `share` of that one's charge.
-    pub fn worst(&self, most: usize, share: f64) -> Vec<usize> {
-        let places = 0..self.0.back().map_or(0, |it| it.fault_s.len());
+    /// The places of the machines at fault, the worst first. Each has this `share` of that one's charge.
+    pub fn worst(&self, share: f64) -> Vec<usize> {
+        let places = 0..self.windows.back().map_or(0, |it| it.busy_s.len());
         let mut faults =
-            Vec::from_iter(places.map(|place| (place, self.charge(|it| it.fault_s[place]).total_s)));
+            Vec::from_iter(places.map(|place| (place, self.charge(|it| it.own_fault_s(place)).total_s)));
         faults.sort_by(|a, b| b.1.total_cmp(&a.1));
-        faults.iter().take(most).filter(|it| it.1 > share * faults[0].1).map(|it| it.0).collect()
+        faults.iter().filter(|it| it.1 > share * faults[0].1).map(|it| it.0).collect()
+    }
+
+    /// Whether the machine at this `place` has been at fault in most windows of both halves of the last `time_s`. Noise comes
+    /// and goes.
+    pub fn is_steady(&self, place: usize, time_s: f64) -> bool {
+        let (mut halves, mut age_s) = ([Vec::new(), Vec::new()], 0.0);
+        for window in self.windows.iter().rev() {
+            let Some(half) = halves.get_mut((2.0 * age_s / time_s) as usize) else { break };
+            half.push(window.own_fault_s(place) / window.wall_s);
+            age_s += window.wall_s;
+        }
+        halves.into_iter().all(|shares| lower_quartile(shares.into_iter()) > LEAST_GAIN)
     }
 
     /// The sum of what has been `charged_s` in each window, beyond what may be noise. No remedy would have saved more.
@@ -169,7 +247,7 @@ impl Ledger {
     pub fn saving(&self, saved_s: impl Fn(&Charges) -> f64) -> Saving {
         let (mut best, mut sum_s, mut steps, mut since_s) = (Saving::default(), 0.0, 0.0, 0.0);
         let (mut accident_s, mut accident_steps) = (0.0, 0.0);
-        for window in self.0.iter().rev() {
+        for window in self.windows.iter().rev() {
             let saved_s = saved_s(window);
             (sum_s, steps, since_s) = (sum_s + saved_s, steps + window.steps, since_s + window.wall_s);
             if saved_s > accident_s {
@@ -193,11 +271,12 @@ mod tests {
         let conduct = |&(busy, waits): &(u8, &[u8])| Conduct {
             waits_s: waits.iter().map(|&it| f64::from(it)).enumerate().filter(|it| it.1 > 0.0).collect(),
             busy_s: busy.into(),
-            usual_s: f64::from(busy.min(20)),
-            is_known_late: false,
+            sound_s: f64::from(busy.min(20)),
+            ..Conduct::default()
         };
-        let charges = Charges::of(&Vec::from_iter(machines.iter().map(conduct)), are_hubs, 1.0, 100.0);
-        charges.fault_s.iter().map(|it| it.round() as u8).collect()
+        let charges =
+            Charges::of(&Vec::from_iter(machines.iter().map(conduct)), are_hubs, FORECAST_ERROR, 1.0, 100.0);
+        (0..machines.len()).map(|it| charges.fault_s(&[it]).round() as u8).collect()
     }
 
     #[test]

@@ -28,9 +28,8 @@ pub(super) struct PlanHistory {
     pub prior: Plan,
     /// One for each plan of these machines, and for each abrupt change under it.
     observations: Vec<Observation>,
-    pub ledger: Ledger,
-    /// When remedies for the waiting in it were last weighed.
-    pub last_weighed_s: f64,
+    /// One for each of the [grounds](super::laggards::Grounds) for relieving a machine.
+    pub ledgers: [Ledger; 2],
     first: StepProfile,
     /// Those since the last abrupt change, and how many of them are recent.
     windows: Vec<StepProfile>,
@@ -61,8 +60,7 @@ impl PlanHistory {
             prior: plan.clone(),
             observations,
             proposals: Vec::new(),
-            ledger: Ledger::default(),
-            last_weighed_s: 0.0,
+            ledgers: Default::default(),
             first: first.clone(),
             windows: Vec::new(),
             recent: 0,

@@ -29,6 +29,7 @@ use ranvier_model::{Network, Step};
 
 use self::backoff::{Cause, MoveBackoff};
 use self::history::PlanHistory;
+use self::laggards::Grounds;
 pub use self::profile::Measured;
 use self::profile::StepProfile;
 use crate::cost::Burdens;
@@ -244,14 +245,21 @@ impl<'a> Balancer<'a> {
         });
         let rates_hz = profile.rates_hz.clone();
         let present = history.push(&self.graph, profile, saved_s);
-        history.ledger.push(self.charges(&present, window, &rates_hz));
-        let is_dear = self.must_last(&plan.machines);
-        let relief = self.propose_relief(&mut history, &present, window, memory);
-        history.proposed = history.proposed.or(relief.is_some().then_some(Cause::Laggard));
-        let mut proposal = relief.or_else(|| match is_dear {
-            true => has_probation_ended.then(|| self.propose_return(&history, &present, window, memory))?,
+        self.charge(&mut history, &present, window, &rates_hz);
+        let first_cause = history.proposed;
+        let other = match self.must_last(&plan.machines) {
+            true if has_probation_ended => self.propose_return(&history, &present, window, memory),
+            true => None,
             false => self.propose(&mut history, &present, window, until, memory),
-        });
+        };
+        let is_paid_for = history.proposed.is_some() && other.is_some() && history.cause() == Cause::Times;
+        let relief = [Grounds::Cost { is_paid_for }, Grounds::Duration]
+            .into_iter()
+            .find_map(|grounds| self.propose_relief(&mut history, &present, window, grounds, memory));
+        if relief.is_some() {
+            history.proposed = first_cause.or(Some(Cause::Laggard));
+        }
+        let mut proposal = relief.or(other);
         proposal.iter_mut().for_each(|it| probation::begin_for_pauses(&mut it.plan, plan, window));
         history.proposals.extend(proposal.iter().map(|it| it.plan.layout.clone()));
         history.proposals.truncate(2 * WINDOWS_OF_NOTICE as usize);

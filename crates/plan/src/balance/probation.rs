@@ -13,12 +13,10 @@ use crate::{Machine, MeasuredWaits, Memory, Placement, Plan};
 
 /// A virtual machine's bad spells mostly last 20 to 40 s.
 pub(super) const LEAST_PROBATION_S: f64 = 30.0;
-/// An earlier probation is forgotten once so many times its length have passed since it began.
-const TERMS_TO_FORGET: f32 = 4.0;
 
 /// Puts a `machine` on probation, which has cost the run `cost_s` by its waiting and by its move.
 pub(super) fn begin(machine: &mut Machine, cost_s: f64) {
-    let least_s = if is_remembered(machine) { 2.0 * machine.probation_s } else { 0.0 };
+    let least_s = if machine.is_remembered() { 2.0 * machine.probation_s } else { 0.0 };
     machine.probation_s = least_s.max((REPAYMENT * cost_s).max(LEAST_PROBATION_S) as f32);
     machine.quiet_s = 0.0;
 }
@@ -31,11 +29,6 @@ pub(super) fn begin_for_pauses(next: &mut Plan, present: &Plan, window: &Measure
             begin(machine, 0.0);
         }
     }
-}
-
-/// Whether a `machine` has been on probation not long ago.
-pub(super) fn is_remembered(machine: &Machine) -> bool {
-    machine.quiet_s < TERMS_TO_FORGET * machine.probation_s
 }
 
 /// Counts a `window` towards each probation. Says whether a machine that stands by has come to the end of one, or has stood by

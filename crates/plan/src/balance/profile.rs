@@ -21,6 +21,8 @@ pub struct Measured {
     pub spikes: Vec<u64>,
     /// By rank: computing, handling messages, and waiting for a core that another program had taken.
     pub busy_s: Vec<f64>,
+    /// By rank: that waiting for a core.
+    pub queued_s: Vec<f64>,
     /// How long a rank has waited for the spikes of the machine at some place. A wait for several is divided among them.
     pub held_up_s: BTreeMap<(Rank, usize), f64>,
     /// By rank: the spikes that reached its synapses.
@@ -33,6 +35,8 @@ pub struct Measured {
     pub move_s: f64,
     /// By the place of each machine that has ever stood still: how long ago it last did.
     pub last_pauses_s: BTreeMap<usize, f64>,
+    /// By the place of a machine: for how long it has stood still in this window.
+    pub paused_s: BTreeMap<usize, f64>,
     /// The machines outside the plan that could take the place of one in it.
     pub spares: Vec<Machine>,
 }

@@ -18,6 +18,7 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
 pub(crate) use self::recovery::LEAST_SAVING_S;
+pub use self::recovery::least_handover_s;
 use self::ties::Ties;
 pub use self::times::RunTimes;
 use crate::cost::{Burden, Burdens, moving_s, sending_s, transfer_s};
@@ -303,12 +304,6 @@ impl RunForecaster<'_> {
             } else {
                 moving_s(&self.by_machine(&ranks), self.mean.costs.latency_s)
             }
-    }
-
-    /// How long it takes until a few machines have handed over all their segments, which are `leaving`, for a new `layout`.
-    pub fn emptying_s(&self, leaving: &[Segment], layout: &Layout) -> f64 {
-        let building_s = self.building_s(&self.burdens_by_rank(&self.new_in(layout)));
-        building_s + sending_s(&self.by_machine(&self.burdens_by_rank(leaving)))
     }
 
     fn building_s(&self, ranks: &[Burden]) -> f64 {

@@ -21,7 +21,7 @@ use super::{MOST_UNEVENNESS, RunForecaster, gaps};
 use crate::cost::{Burden, moving_s, sending_s};
 use crate::forecast::{Forecaster, greatest};
 use crate::placement::{Layout, Segment};
-use crate::{Memory, Options, Plan};
+use crate::{Machine, Memory, Options, Plan};
 
 /// A handover stops the run for about so long, beside what it builds and sends.
 const HANDOVER_S: f64 = 1.0;
@@ -52,6 +52,11 @@ struct Dealing {
     is_too_tied: bool,
     /// From the step at which the survivors stand to the last commit.
     rest_s: f64,
+}
+
+/// How long these `machines` stand still to agree on a move, however little it carries.
+pub fn least_handover_s(machines: &[Machine]) -> f64 {
+    HANDOVER_S * if machines.iter().any(|it| it.delays.is_some()) { SLOW_HANDOVER } else { 1.0 }
 }
 
 impl RunForecaster<'_> {
@@ -107,7 +112,7 @@ impl RunForecaster<'_> {
     }
 
     /// How long the run stands still while it changes `from` one layout `to` another.
-    pub(super) fn handover_s(&self, from: &Layout, to: &Layout) -> f64 {
+    pub fn handover_s(&self, from: &Layout, to: &Layout) -> f64 {
         let [from, to] = [from, to].map(|it| Vec::from_iter(it.segments()));
         let [coming, leaving, all] =
             [&without(&to, &from), &without(&from, &to), &to].map(|it| self.burdens_by_rank(it));
@@ -118,8 +123,7 @@ impl RunForecaster<'_> {
         });
         let travelling_s = sending_s(&self.by_machine(&coming))
             .max(moving_s(&self.by_machine(&leaving), self.mean.costs.latency_s));
-        let agreeing_s = HANDOVER_S * if self.is_measured() { SLOW_HANDOVER } else { 1.0 };
-        agreeing_s + travelling_s + self.building_s(&Vec::from_iter(building))
+        least_handover_s(self.mean.machines) + travelling_s + self.building_s(&Vec::from_iter(building))
     }
 
     fn rest_s(&self, layout: &Layout) -> f64 {

@@ -215,3 +215,67 @@ fn little_is_lost_by_chasing_a_fault_that_wanders() {
         }
     });
 }
+
+#[test]
+fn machines_at_half_speed_are_replaced_in_one_move_even_if_they_are_the_most() {
+    for (count, slow) in [(3, 2), (4, 3), (8, 6)] {
+        with_each_network(count, |settled, move_s| {
+            let mut world = settled();
+            world.spares = slow;
+            world.speeds[..slow].fill(0.5);
+            let outcome = (world.run(if move_s < 1.0 { 6.0 } else { 30.0 }), world.machines_used());
+            assert_eq!(outcome, (1, Vec::from_iter(slow..count + slow)), "{move_s}");
+        });
+    }
+}
+
+#[test]
+fn machines_with_learnt_weights_that_have_lost_a_quarter_of_their_speed_are_replaced() {
+    let network = learning_network(2, 13, 0);
+    for (count, slow) in [(3, &[0][..]), (3, &[0, 1]), (4, &[0, 1, 3]), (28, &[4, 13, 22])] {
+        let mut world = World::new(&network, machines(count, 1, 8, 8), 100e-6);
+        (world.spares, world.move_s) = (slow.len(), 10.0);
+        let step_s = world.step_s();
+        slow.iter().for_each(|&machine| world.speeds[machine] = 0.75);
+        world.run(45.0);
+        let slowdown = world.step_s() / step_s;
+        assert!(
+            world.spares < slow.len() && slowdown < 1.1,
+            "{slow:?} of {count}: {slowdown}, {:?}",
+            world.machines_used()
+        );
+    }
+}
+
+/// A link carries only so much in a round trip, so learnt weights leave a machine slowly.
+#[test]
+fn a_machine_stays_if_its_weights_would_take_too_long_to_travel_for_what_is_left_of_the_run() {
+    let network = learning_network(2, 13, 0);
+    let moves = [300.0, 30_000.0].map(|left_s| {
+        let mut world = World::new(&network, machines(8, 1, 8, 8), 3e-3);
+        (world.spares, world.move_s, world.until) = (1, 10.0, (left_s / world.step_s()) as u32);
+        world.pauses[LAGGARD] = 0.4;
+        world.run(100.0)
+    });
+    assert_eq!(moves, [0, 1]);
+}
+
+#[test]
+fn one_that_pauses_while_it_computes_alone_hands_over_to_a_spare() {
+    with_each_network(1, |settled, _| {
+        let mut world = settled();
+        (world.spares, world.pauses[0]) = (1, 0.75);
+        assert_eq!((world.run(40.0), world.machines_used()), (1, vec![1]));
+    });
+}
+
+#[test]
+fn spares_stay_out_of_a_calm_run_that_learns() {
+    for (seed, areas, count) in [(1, 1, 2), (2, 3, 3), (3, 4, 4), (4, 6, 3), (5, 8, 8), (7, 20, 16)] {
+        let network = learning_network(seed, areas, 4);
+        let mut world = World::new(&network, machines(count, 1, 8, 8), 100e-6);
+        (world.spares, world.move_s) = (4, 10.0);
+        world.run(100.0);
+        assert_eq!(world.spares, 4, "{areas} areas on {count} machines");
+    }
+}

@@ -91,7 +91,8 @@ fn it_does_not_move_for_stolen_time_that_wanders_among_the_machines() {
     assert_eq!(world.moves, []);
 }
 
-fn assert_stalling_machines_are_relieved_within(wall_s: f64) {
+#[test]
+fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 32);
     (world.round_trip_s, world.move_s, world.until) = (3e-3, 7.0, 4_000_000);
@@ -99,24 +100,11 @@ fn assert_stalling_machines_are_relieved_within(wall_s: f64) {
     let (stall_s, quick) =
         (1.5 * world.busy_s()[0], Vec::from_iter((0..32).filter(|it| ![15, 28].contains(it))));
     (world.stalls_s[15], world.stalls_s[28]) = (stall_s, stall_s);
-    // They cost a fifth of the time, and it may be a spell until it has lasted 45 s.
-    assert_eq!((world.run(wall_s), world.machines_used()), (1, quick), "too late");
+    assert_eq!((world.run(25.0), world.machines_used()), (1, quick));
     assert!(world.moves[0].1 < 0.1, "{:?}", world.moves);
     let next =
         world.balancer.plan_after_loss(&without(&world.plan, 31).0, &world.plan, 10_000, 90_000, &Unlimited);
     assert_eq!(working(&next.unwrap()), 29);
-}
-
-#[test]
-fn machines_that_keep_stalling_give_up_their_neurons_and_inherit_none() {
-    assert_stalling_machines_are_relieved_within(60.0);
-}
-
-/// A known issue: the waiting has to cost as much as the move before the move is made.
-#[test]
-#[should_panic(expected = "too late")]
-fn machines_that_keep_stalling_give_up_their_neurons_within_25_s() {
-    assert_stalling_machines_are_relieved_within(25.0);
 }
 
 /// On 32 virtual machines the slowest computed for half of the time, and each move cost over a minute.
@@ -213,8 +201,7 @@ fn it_does_move_away_from_a_slow_machine_if_the_rest_of_the_run_repays_that() {
     let network = learning_network(2, 13, 4);
     let mut world = world(&network, 4);
     (world.speeds[1], world.move_s) = (0.5, 3.0);
-    // Building and sending an eighth of all synapses is forecast to take 20 s, and the waiting has to cost as much first.
-    assert_eq!((world.run(30.0), world.run(30.0)), (0, 1));
+    assert!(world.run(30.0) >= 1);
     let imbalance = imbalance(&mut world);
     assert!(imbalance < 1.25, "{imbalance}");
 }
@@ -260,16 +247,4 @@ fn after_a_loss_only_the_lost_neurons_move() {
             plan = next;
         }
     }
-}
-
-/// A known issue: the waiting has to cost as much as the move before the move is made.
-#[test]
-#[should_panic(expected = "too late")]
-fn learnt_weights_leave_a_machine_at_half_speed_within_30_s() {
-    let network = learning_network(2, 13, 4);
-    let mut world = world(&network, 4);
-    (world.speeds[1], world.move_s) = (0.5, 3.0);
-    assert!(world.run(30.0) >= 1, "too late");
-    let imbalance = imbalance(&mut world);
-    assert!(imbalance < 1.25, "{imbalance}");
 }

@@ -82,6 +82,8 @@ pub struct World<'a> {
     pub speeds: Vec<f64>,
     /// What each machine loses in a step if it has any neurons, however few.
     pub stalls_s: Vec<f64>,
+    /// A machine that reports half of its time as spent in the queue for a core.
+    pub crowded: Option<usize>,
     /// The share of the time for which each machine stands still, for a second or so at a time.
     pub pauses: Vec<f64>,
     /// Machines outside the plan that it may call on.
@@ -132,6 +134,7 @@ impl<'a> World<'a> {
             speeds: vec![1.0; machines.len()],
             stalls_s: vec![0.0; machines.len()],
             pauses: vec![0.0; machines.len()],
+            crowded: None,
             spares: 0,
             last_pauses_s: BTreeMap::new(),
             round_trip_s,
@@ -388,6 +391,10 @@ impl<'a> World<'a> {
             steps: start..end,
             spikes,
             held_up_s,
+            queued_s: (0..self.plan.ranks())
+                .map(|it| if self.crowded == Some(self.plan.machine_of(it)) { wall_s / 2.0 } else { 0.0 })
+                .collect(),
+            paused_s: self.pauses.iter().map(|share| share * wall_s).enumerate().collect(),
             last_pauses_s: self.last_pauses_s.iter().map(|(&it, at_s)| (it, self.elapsed_s - at_s)).collect(),
             spares: vec![self.machines[0]; self.spares],
             busy_s,

@@ -145,6 +145,7 @@ impl Stopwatch {
         };
         Some(Effort {
             busy_s: (busy + queued).as_secs_f64(),
+            queued_s: queued.as_secs_f64(),
             held_up_ms: self.hold_ups.totals_ms(),
             wall_s: (working + waiting).as_secs_f64(),
             building_s: building.as_secs_f64(),
