@@ -1,7 +1,7 @@
 # One rule for a machine that holds the others up
 
-**Decision.** Each machine is charged the waiting that it causes. It is relieved once that would have paid for the move, and then gets no neurons until it has been quiet for longer.
-The rule looks at waiting and not at its cause, so it covers slow cores, pauses and late messages alike.
+**Decision.** Machines are charged the time that they cost, against what sound ones would take. They are relieved once that would have paid for the move or has lasted 20 s, if the rest of the run repays the move.
+They then get no neurons until they have been quiet for longer. The rule covers slow cores, pauses and late messages alike. It has been revised once, and [the last section](#the-revision) says why.
 
 **The problem.** One machine of four that paused for 1.5 s of every 2 made a run about four times slower, to its end. No pause reached the timeout, so nobody gave it up. The balancer saw a slow machine and gave it less to do,
 which does not shorten a pause. It had five special cases for such machines, each with thresholds of its own: the kernel's time in the queue, a speed below 0.65, a watch that spared one machine in eight,
@@ -22,8 +22,9 @@ A rank notes, before each wait, which machines' spikes it lacks, and divides the
 The first four were ruled out on paper or in the simulated cluster, and the last two cases are unit tests. Subtracting its own wait in full charged a machine under a CPU quota 9% of the time where it cost 40%, since it is also
 stopped while it waits. So that only bounds the charge.
 
-Of that charge, what its neurons would cost on any machine is not its *fault*. The forecast of that is off by up to 30% for some areas.
-Without an allowance for this, a spare replaced a sound machine in a calm simulated run. With the allowance simply subtracted, two stalling machines of 32 were never relieved. So it fades out between 1.3 and 1.6 times the usual time.
+That is the charge for *lateness*, and only the part of a wait counts that longer computing does not explain. *Slowness* is charged from the times for computing: how much sooner the busiest machine
+would have been done with sound ones in the place of some. The forecast of what a sound one takes is off by up to 30% for some areas.
+Without an allowance for this, a spare replaced a sound machine in a calm simulated run. With the allowance simply subtracted, two stalling machines of 32 were never relieved. So it fades out between 1.3 and 1.6 times the forecast.
 
 ## When, and how
 
@@ -32,7 +33,7 @@ A remedy is due when it would have saved its own cost, had it been taken at the 
 - **A replacement comes first,** a machine that stands by or a `--spare`. The spare becomes a member in the same handover.
 - **A smaller share is tried only for plain slowness.** We first let the forecast choose. On real processes it gave a machine that paused a tenth of its share, and the run stayed four times slower.
   Where moves are cheap, doing without a machine at once made steady runs on noisy machines change their plan up to 13 times in 330 s, so there the challengers go first.
-- **A dear move must have paid twice,** unless the fault has lasted 45 s or the machine has stood still. A fault that wandered among 16 simulated machines every 20 to 40 s first cost 6% more than never moving.
+- **A dear move must have paid twice,** unless the fault is steady or the machine has stood still. A fault that wandered among 16 simulated machines every 20 to 40 s first cost 6% more than never moving.
   The second price alone changed nothing, since a smaller share was credited with the waiting for all machines that it relieved at all. With each credited only for its own relief, it cost 2%.
 - **Probation** lasts at least 30 s, and four times what the machine has cost the run. It begins again whenever the machine pauses. A machine that stands by shows only its pauses, which its own clock notices. Whether it is still slow shows only at work. So the time doubles with each relapse.
   A machine also tells of its own probation, since one that was paused while an epoch was formed came back as a newcomer and got work.
@@ -88,14 +89,47 @@ The aims were 1.6 and 1.3. **The first is met except in the shortest run that le
 
 - **The first 5 to 13 s.** Efforts reach the leader once a second, the worst window is left out, and then the move has to be earned. The move itself now takes about a second. So the cost is a fixed one, and falls with the length of the run.
 - **A smaller share does not give what the forecast says** to a machine whose core has a rival, which stalls it for milliseconds. In the run of 2.45 times it got two smaller shares and stood by only at 24 s.
-  The kernel's time in the queue could tell the two cases apart sooner, and is no longer used.
+  Such a machine now stands by at once, which costs one of four machines 1.33 times at best.
 - **Runs without a fault can still move.** One calm run that learns moved once while the host was busy. Seed 90211, whose own activity makes its steps many times slower, moved four times in 280 s. Neither was timed against `--no-replan`.
 - **A late machine behind a hub, or with only one partner,** is charged only if it also computes for longer, pauses, or has a poor link by its pings.
 - A machine that leads goes on leading while it stands by, and its pauses still delay commits.
-- The rule has not run on real machines.
 
-## Three limits that the old balancer met
+## The revision
 
-The rule misses the deadlines of three of the old balancer's tests: it relieves stalling machines within 60 s and not 25, a machine at half speed within 60 s and not 30, and a crowded one in two moves and not one.
-Those tests were first loosened. A second reader objected, so the old deadlines stand beside the new ones as expected failures, and the bug is listed.
-The test that machines with stolen cores stand by from the start went with that measurement, and [the measured delays](planning-by-the-tail.md) cover only part of it.
+On real machines the first form of the rule relieved nobody who should have been, and the balancer made moves that did not pay. It also missed three deadlines of the balancer before it. The bugs are
+[a slow majority](bugs/most-machines-were-slow-and-none-was-relieved.md), [a steady fault](bugs/a-steady-fault-waited-for-a-minute.md), [a machine that pauses alone](bugs/a-machine-that-paused-alone-was-kept.md)
+and [the price of a move](bugs/moves-cost-more-than-they-saved.md).
+
+| | before | now |
+|---|---|---|
+| a sound machine is | the median one | the one at the lower quartile |
+| slowness is known by | the waits for each machine | the times for computing, for a set of machines at once |
+| machines relieved at once | at most 4 | any number, of which four sets are weighed |
+| grounds for a move | the cost so far | that, or 20 s of a fault in most windows |
+| the forecast may be off by | 1.3 | 1.3 for the first grounds, 1.1 for the second, and nothing for a machine that pauses or queues for its cores |
+| a move costs | two forecasts of its own, without the handover | the forecast that recoveries use |
+
+Renting or buying cannot meet the old deadlines: two machines that cost a fifth of the time have cost 5 s after 25, and the move takes 7 or more. So the second grounds are needed, and one rule did not do.
+
+**What was tried,** in the simulated cluster. The calm runs are 40 of 150 s, with 10 networks, static and learning, a scatter of 8 and 25% and four spares.
+
+| | calm runs that called a spare | also |
+|---|--:|---|
+| one allowance of 1.15, for both grounds | 9 | a noisy run changed its plan 23 times in 330 s |
+| 1.3 for the cost, and 1.1 for 20 s of it | 13 | summing each window's excess only adds noise up. One run replaced all four of its machines |
+| a steady machine must be at fault in three windows of four | 6 | a machine with a hot spot was replaced |
+| the allowance grows with a machine's work, up to 1.3 | 6 | a wandering fault cost 6% more than never moving, since a spell of 40 s passed for 50 |
+| three of four in both halves of the time (kept) | not counted again | it cost 3% |
+
+- Of those last six, two had a scatter of 8%, and both had static synapses and 3 areas. One plan cannot tell an area that is dearer than forecast from a slow machine.
+- Letting machines that stand by replace a slow one before the challengers had their turn made a noisy run move 4 times in its last 150 s, where 2 are allowed. So that is done only for a steady fault.
+- The same backoff for a machine that relapses made 33 moves in 3,000 s, where 20 are allowed.
+- When the challengers have earned their move, a relief that has earned 0.3 of its price goes in its place. Otherwise a smaller share would hide the fault, and the spare would never be called.
+
+REAL
+
+**Still open.**
+
+- Slow machines that hold the whole of some areas, with no queue for their cores to show, partly pass for dear neurons. Three of four at 0.75 with static synapses kept their neurons, at 1.28 times the time.
+- A spare is not sent back when the machine that it replaced has served its probation. That would be a move which gains no time.
+- The test that machines with stolen cores stand by from the start went with that measurement, and [the measured delays](planning-by-the-tail.md) cover only part of it.
