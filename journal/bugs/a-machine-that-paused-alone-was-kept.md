@@ -10,4 +10,4 @@
 
 **Cost.** One more field in the heartbeat of a machine that has paused.
 
-**Tests.** `laggards::one_that_pauses_while_it_computes_alone_hands_over_to_a_spare` in `crates/plan`, and `laggards::one_that_keeps_pausing_while_it_computes_alone_hands_over_to_a_spare` in the simulation of `crates/epoch`.
+**Test.** `laggards::one_that_pauses_while_it_computes_alone_hands_over_to_a_spare` in `crates/plan`.

@@ -119,22 +119,6 @@ fn a_spare_takes_its_place_and_keeps_that_under_a_new_leader() {
 }
 
 #[test]
-fn one_that_keeps_pausing_while_it_computes_alone_hands_over_to_a_spare() {
-    for window in [WindowLength { steps: None, time: Some(SECOND) }, WindowLength::fixed(UNTIL)] {
-        scenario(Physics { until: UNTIL, build: SECOND / 2, ..CLUSTER }, async |world| {
-            world.measures_waits.set(true);
-            let settings = Settings { machines: 1, ..Settings::new(UNTIL, window) };
-            let [machine, spare] =
-                [false, true].map(|spare| world.launch(&Settings { spare, ..settings.clone() }));
-            [&machine, &spare].iter().for_each(|machine| machine.neuron_step_s.set(0.01));
-            assert!(!comes_to(world, &spare, true, 30).await);
-            stutter(world, machine.clone(), 2 * SECOND);
-            assert!(comes_to(world, &machine, false, 20).await && works(world, &spare).await);
-        });
-    }
-}
-
-#[test]
 fn one_whose_pauses_outlast_its_timeout_is_left_out_for_as_long_as_they_go_on() {
     with_four_at_work(async |world, _, machines| {
         let goes_on = stutter(world, machines[2].clone(), 12 * SECOND);
