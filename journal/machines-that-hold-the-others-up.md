@@ -126,8 +126,6 @@ Renting or buying cannot meet the old deadlines: two machines that cost a fifth 
 - The same backoff for a machine that relapses made 33 moves in 3,000 s, where 20 are allowed.
 - When the challengers have earned their move, a relief that has earned 0.3 of its price goes in its place. Otherwise a smaller share would hide the fault, and the spare would never be called.
 
-REAL
-
 **Still open.**
 
 - Slow machines that hold the whole of some areas, with no queue for their cores to show, partly pass for dear neurons. Three of four at 0.75 with static synapses kept their neurons, at 1.28 times the time.

@@ -695,6 +695,10 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Many tiny populations of equations took a third more memory](tiny-populations-kept-their-traces.md)
 - [A new rate limit overlooked the earlier spikes of its stretch](a-new-limit-overlooked-the-earlier-spikes-of-its-stretch.md)
 - [A script got the verdicts of whichever script had filled its store](a-script-got-the-verdicts-of-another.md)
+- [A machine that paused while it computed alone was kept](a-machine-that-paused-alone-was-kept.md)
+- [A steady fault was borne for up to a minute](a-steady-fault-waited-for-a-minute.md)
+- [Most machines were slow, and none was relieved](most-machines-were-slow-and-none-was-relieved.md)
+- [Moves cost more than they saved](moves-cost-more-than-they-saved.md)
 
 ## Tests that failed now and then
 
