@@ -102,7 +102,7 @@ fn silent_sources_do_not_make_the_state_grow() {
 }
 
 /// One source after the other fires for the last time, each while the trace of the one before is still there.
-fn falling_silent(rule: Json) -> Arc<Network> {
+pub fn falling_silent(rule: Json) -> Arc<Network> {
     let times = Vec::from_iter((0..40).map(|source| [10 + 500 * source]));
     network(json!({"dt": 1,
         "populations": [
@@ -138,7 +138,7 @@ proptest! {
 }
 
 /// Sources that fire about once in 3 s, through synapses that follow equations, onto neurons that fire far more often.
-fn rarely_reached() -> Arc<Network> {
+pub fn rarely_reached() -> Arc<Network> {
     let projection = |keys| {
         with(
             json!({"source": "in", "target": "out", "rule": {"fixed_indegree": 15}, "weight": 1, "delay": {"uniform": {"min": 2, "max": 8}}}),

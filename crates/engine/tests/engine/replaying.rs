@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use proptest::sample::{Index, select};
+use proptest::sample::Index;
 use ranvier_engine::{Config, CpuEngine, Engine};
 use ranvier_model::{Network, Payload, Spike, Step, arbitrary};
 use serde_json::json;
 
 use crate::ensemble::{Member, Record, assert_same_spikes, run_alone};
-use crate::invariance::split;
+use crate::invariance::{Split, split};
 use crate::network;
+use crate::plasticity::{falling_silent, rarely_reached};
 
 const SEED: u64 = 7;
 
@@ -69,34 +70,48 @@ fn replayed(network: &Arc<Network>, member: &Member, past: &Past, [known, until]
     engine
 }
 
+/// The members of a `split` foresee their spikes for a while, go on by themselves, and join. Mostly no steps are said to be
+/// left then, so that blocks move whole.
+fn assert_replays_and_joins(network: &Arc<Network>, split: &Split, steps: [Index; 2], until: Step) {
+    let [known, step] = steps.map(|it| it.index(until as usize) as Step);
+    let steps_left = if step.is_multiple_of(4) { Step::MAX } else { 0 };
+    let (past, members) = (Past::of(network, until), split.of(network));
+    let mut engines = members.iter().map(|member| replayed(network, member, &past, [known, step]));
+    let (mut engine, sole) = (engines.next().unwrap(), Member::sole(network, members[0].config.clone()));
+    let nobody = build(network, &Member { owned: Vec::new(), ..sole.clone() });
+    for mut other in engines.chain([nobody]) {
+        other.advance(step, &mut Vec::new()).unwrap();
+        engine.absorb(Box::new(other), &sole.config, steps_left).unwrap();
+    }
+    past.only(|it| it.step <= step && it.step + network.memory_steps() > step).tell(&mut engine);
+
+    let (spikes, engines) = (past.only(|it| it.step <= step).spikes, vec![(engine, sole.owned.clone())]);
+    let seen = Record { step, spikes, engines, ..Record::default() }.advanced(network, &[sole], until);
+    let expected = run_alone(network, SEED, until);
+    assert_same_spikes(&seen.spikes, &expected.spikes, "joined");
+    seen.assert_same_state(&expected, "joined");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(40))]
     #[test]
     fn engines_that_replay_and_join_give_the_same_run(
         model in prop_oneof![arbitrary::model().boxed(), arbitrary::plastic_model().boxed(), arbitrary::clocked_model().boxed()],
         split in split(),
-        (known, joining) in any::<(Index, Index)>(),
-        steps_left in select(&[0, Step::MAX]),
+        steps: [Index; 2],
     ) {
         let network = Arc::new(model.check().unwrap());
         prop_assume!(!network.is_coupled());
-        let until = network.round_to_steps(120.0);
-        let [known, step] = [known, joining].map(|it| it.index(until as usize) as Step);
-        let (past, members) = (Past::of(&network, until), split.of(&network));
-        let mut record = Record { step, spikes: past.only(|it| it.step <= step).spikes, ..Record::default() };
+        assert_replays_and_joins(&network, &split, steps, network.round_to_steps(120.0));
+    }
+}
 
-        let mut engines = members.iter().map(|member| replayed(&network, member, &past, [known, step]));
-        let (mut engine, sole) = (engines.next().unwrap(), Member::sole(&network, members[0].config.clone()));
-        let nobody = build(&network, &Member { owned: Vec::new(), ..sole.clone() });
-        for mut other in engines.chain([nobody]) {
-            other.advance(step, &mut Vec::new()).unwrap();
-            engine.absorb(Box::new(other), &sole.config, steps_left).unwrap();
-        }
-        past.only(|it| it.step <= step && it.step + network.memory_steps() > step).tell(&mut engine);
-        record.engines.push((engine, sole.owned.clone()));
-        let (seen, expected) = (record.advanced(&network, &[sole], until), run_alone(&network, SEED, until));
-        assert_same_spikes(&seen.spikes, &expected.spikes, "joined");
-        seen.assert_same_state(&expected, "joined");
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(6))]
+    #[test]
+    fn so_they_do_with_spikes_that_are_held_back_or_forgotten(split in split(), steps: [Index; 2]) {
+        assert_replays_and_joins(&falling_silent(json!({"fixed_indegree": 15})), &split, steps, 4000);
+        assert_replays_and_joins(&rarely_reached(), &split, steps, 7000);
     }
 }
 
