@@ -135,6 +135,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A thread that hangs in a process that lives](hung-threads.md)
 - [Survivors keep their work, and replay the lost neurons](replaying-the-lost-neurons.md)
 - [What a loss costs: idle machines replay side by side, and windows are bounded](what-a-loss-costs.md)
+- [Where the seconds of a loss go](the-seconds-of-a-loss.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)
 - [Read every release, and extend only your own](old-runs.md)

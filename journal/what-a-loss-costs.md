@@ -85,5 +85,5 @@ That has not been timed on S3.
 ## What is left
 
 - The timeout is a fifth of the limit, and the heirs could build while a machine is only suspect.
-- An heir that has neurons of its own builds the inherited synapses twice.
+- An heir that has neurons of its own builds the inherited synapses twice. That was [mended later](the-seconds-of-a-loss.md), when wide heirs were also given up on networks with late messages.
 - If no machine stands by, the rest of the run is slower by the lost machine's share. For the long target on 32 that is 10 s or more.

@@ -4,7 +4,7 @@
 
 **Found by.** A timed run on real machines, and the plans in its log.
 
-**Cause.** The lost machine had parts of two areas, each of which it had shared with one other machine. To replay quickly, they were dealt to 14 and 16 heirs. That tied 25 machines together with a lookahead of 6 steps, where the widest pool had had 8.
+**Cause.** The lost machine had parts of two areas, each of which it had shared with one other machine. To replay quickly, they were spread over 14 and 16 machines. That tied all 28 working machines together with a lookahead of 6 steps, where the widest pool had had 8.
 The forecast took those steps for 1.4 times as long, and they were 1.8 times. With engines that had turned out 3.8 times as slow as foretold, it took the replay and a move for dear, so no move came.
 
 **Fix.** Where the delays between the machines have been measured, the ties are counted: the pairs of machines that a chain of shared groups joins. A plan with over a fifth more than before the loss, and 3 more, counts three times its steps, and gets no credit for a later move.

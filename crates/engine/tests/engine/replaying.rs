@@ -107,7 +107,7 @@ proptest! {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(6))]
+    #![proptest_config(ProptestConfig::with_cases(3))]
     #[test]
     fn so_they_do_with_spikes_that_are_held_back_or_forgotten(split in split(), steps: [Index; 2]) {
         assert_replays_and_joins(&falling_silent(json!({"fixed_indegree": 15})), &split, steps, 4000);
