@@ -112,23 +112,23 @@ impl ListedSynapses {
         Some((self.block.start + u32::from(place), weights.weights[position]))
     }
 
-    /// Brings the `lines` that deliver their spikes up to date with the `written` `weights`, or else gives new ones.
+    /// Brings the `lines` that deliver their spikes up to date with the `written` `weights`.
     pub fn renew_lines(
         &self,
         lines: &Weights,
         (weights, written): (&WeightsByTarget, &Written),
         scale: FixedPointScale,
-    ) -> Option<Weights> {
-        let line = |it: &ListedSynapse| {
-            Weights::line(it.place.into(), scale.count(weights.weights[it.position as usize]))
+    ) {
+        let Weights::Listed(lines) = lines else { unreachable!("a list that is set has a table of lines") };
+        let renew = |number: usize| {
+            let ListedSynapse { place, position, .. } = self.synapses[number];
+            let count = scale.count(weights.weights[position as usize]);
+            lines[number].store(Weights::line(place.into(), count), Relaxed);
         };
-        let (Weights::Listed(lines), Some(positions)) = (lines, &written.0) else {
-            return Some(Weights::Listed(self.synapses.iter().map(|it| line(it).into()).collect()));
-        };
-        for number in positions.iter().map(|&position| self.numbers[position as usize] as usize) {
-            lines[number].store(line(&self.synapses[number]), Relaxed);
+        match &written.0 {
+            Some(positions) => positions.iter().for_each(|&it| renew(self.numbers[it as usize] as usize)),
+            None => (0..self.synapses.len()).for_each(renew),
         }
-        None
     }
 
     /// Those from some `sources` onto some `targets`, with these `weights`.

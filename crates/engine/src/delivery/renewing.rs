@@ -131,10 +131,7 @@ impl SynapseBuilder {
             if let Some((target, weight)) = listed.first_beyond(heaviest * (1.0 + 1e-6), weights, &written) {
                 return Err((now + 1, first + target, FaultKind::UnforeseenWeight { projection, weight }));
             }
-            if let Some(lines) = listed.renew_lines(&wired.weights, (weights, &written), scale) {
-                wired.weights = Arc::new(lines);
-                self.scale(network, &wired.segment.clone(), wired);
-            }
+            listed.renew_lines(&wired.weights, (weights, &written), scale);
         }
         Ok(has_changed)
     }
