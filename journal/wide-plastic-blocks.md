@@ -5,6 +5,8 @@ Each round of pairings is packed, and the rule computes it four vectors at a tim
 An idle thread takes whole projections of a busy block. No bit of a spike, a weight or a saved state changes. It replaces the bursts of [thin plastic rows](thin-plastic-rows.md),
 and the columns of [pairing in vectors](pairing-in-vectors.md).
 
+Its pipeline of fetches [has since been replaced](fetching-in-bursts.md).
+
 **Where it stands.** A machine's share of a learning network of 4 million neurons is 1.2 to 1.4 times as fast, and small whole runs 1.0 to 1.2 times. **The aim of 2 times is missed.**
 On these cores the C program that set the aim gains only 1.6 to 1.8. On a Zen it gained 2.2, but [whole runs there](#whole-runs-on-an-epyc) **gained nothing on 8 threads, and lost a quarter on 32,** until [blocks were cut for a hot spot](plasticity-on-an-epyc.md).
 
