@@ -39,7 +39,8 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [A rank loads whole blocks](loading-by-blocks.md)
 - [State is saved as named columns](state-as-named-columns.md)
 - [A plastic row is updated once, when its source fires, and saved by target](plastic-synapses.md) (its layout in memory was replaced)
-- [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md) (its rule for cutting a share was replaced)
+- [Wide plastic blocks, a pipeline of fetches, and helpers](wide-plastic-blocks.md) (its rule for cutting a share and its pipeline were replaced)
+- [Plastic rows are fetched in bursts again](fetching-in-bursts.md)
 - [Learning on an EPYC: blocks that are cut for a hot spot, and a save on several threads](plasticity-on-an-epyc.md)
 - [Reading billions of weights](reading-weights.md)
 - [Synapses as equations](synapse-equations.md)
