@@ -110,7 +110,7 @@ test-s3-paused: ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store paused_at_any_call -- --ignored
 
 test-s3-python: package ceph
-	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/package/test_s3.py tests/operating/test_sequences.py::test_no_run_is_lost_on_s3 tests/operating/test_admission.py::test_a_guest_joins_through_s3
+	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/package/test_s3.py tests/operating/test_sequences.py::test_no_run_is_lost_on_s3 tests/operating/test_each_file.py::test_no_damage_passes_on_s3 tests/operating/test_admission.py::test_a_guest_joins_through_s3
 
 test-s3-faults: build package ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/under_faults -k ceph

@@ -190,6 +190,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [What the rules for scripts do not reach](what-a-script-leaves-open.md)
 - [Where the other simulator errs](where-the-other-simulator-errs.md)
 - [Workers of a front](workers-of-a-front.md)
+- [Ten doubts about stores, and what became of them](doubts-about-stores.md)
 
 ### A lab's many runs
 

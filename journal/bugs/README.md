@@ -118,6 +118,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A stop in a run that had slowed down gave up before a loss was dealt with, and said nothing](a-stop-in-a-slowed-run-gave-up-before-a-loss-was-found.md)
 - [`verify` missed a list that a script gave after its last step](verify-missed-a-list-of-the-last-inputs.md)
 - [`verify` passed a run that was put back, whatever it had lost](verify-passed-a-run-that-was-put-back.md)
+- [`verify` passed a damaged note or record of a launch](verify-passed-a-damaged-note.md)
 
 ## One run's results for another's, and false reports
 
@@ -699,6 +700,11 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A steady fault was borne for up to a minute](a-steady-fault-waited-for-a-minute.md)
 - [Most machines were slow, and none was relieved](most-machines-were-slow-and-none-was-relieved.md)
 - [Moves cost more than they saved](moves-cost-more-than-they-saved.md)
+- [A backup of a live run was refused](a-backup-of-a-live-run-was-refused.md)
+- [A deletion in a full store took a run that was restored meanwhile](a-deletion-in-a-full-store-took-a-restored-run.md)
+- [`remove --current` in a store that stayed full could not be completed](a-deletion-of-the-current-run-could-not-be-completed.md)
+- [A run that had lost its last launch read as finished](a-run-without-its-last-launch-read-as-finished.md)
+- [The two steps of a removal ended with 0 without removing](two-steps-of-a-removal-succeeded-without-removing.md)
 
 ## Tests that failed now and then
 

@@ -13,4 +13,4 @@ Parts need no such look, since the records have their checksums. A `Run` also lo
 
 **Cost.** One more record is read for each batch of up to 32, for each piece of news, and for each call in Python. A `Run` that has seen more than a backup holds is refused for all of it.
 
-**What is left.** The command gets only the identity, so a swap in the moment between Python's look and the command's start goes unnoticed.
+**Since then** the command gets the bookmark with the identity, so it also notices a swap just before its start: `test_the_command_does_not_take_a_backup_for_its_run`.

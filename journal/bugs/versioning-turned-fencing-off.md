@@ -13,3 +13,4 @@
 **Cost.** Three small requests once for each process, in a bucket with versions.
 
 **What is left.** A record that was sent before the change and lands after it is not fenced. No client can prevent that: the store has stopped to be what the guarantees assume.
+But the record's copy still has the right contents, and the next record names its checksum. So `verify --repair` takes a copy that the next record follows in place of a record that it does not. The test is `test_a_record_that_a_late_write_has_replaced_is_mended_from_its_copy`.

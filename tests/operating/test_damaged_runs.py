@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues.lab import ROOT, Lab, call, ranvier, retired_in
+from known_issues.lab import ROOT, Lab, call, execute, python, ranvier, retired_in
 from known_issues.models import pair
 
 import ranvier as rv
@@ -92,16 +92,46 @@ def test_verify_says_that_a_retired_run_is_short(lab: Lab) -> None:
     assert call("verify", "store").stderr == SHORTFALL.replace(":", f": the retired run {name}:")
 
 
-def test_a_run_that_has_lost_a_whole_launch_reads_as_before_it_and_fails_verify(lab: Lab) -> None:
-    lab.run(pair(20), "--keep-state-at", 10, duration_ms=10)
+@pytest.mark.parametrize("keeps_state", [False, True])
+def test_readers_notice_that_a_run_has_lost_its_last_launch(lab: Lab, keeps_state: bool) -> None:
+    lab.run(pair(20), *["--keep-state-at", 10] * keeps_state, duration_ms=10)
     spikes = ranvier("spikes", "store")
     lab.run(pair(20), duration_ms=20)
     while len(lab.records("epoch")) > 1:
         lose_last_record(lab.store)
-    assert ranvier("spikes", "store") == spikes
+    read = call("spikes", "store")
+    assert (read.stdout, "this run has 10 ms, but a later launch" in read.stderr) == (spikes, True)
+    assert "a later launch" in execute(*python("import ranvier; ranvier.open('store').spikes()")).stderr
+    assert "a later launch" in ranvier("status", "store")
+    status = json.loads(ranvier("status", "store", "--json"))
+    assert (status["state"], status["lacks_a_launch"]) == ("stopped", True)
+    assert rv.list_runs(".").column("state") == ["stopped"]
     for words in ["verify", "store"], lab.words(pair(20), duration_ms=20):
         refusal = call(*words)
         assert (refusal.returncode, "lost the end of its log" in refusal.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("name", ["note-1", "0000000001.json"])
+def test_verify_names_a_damaged_note_or_record_of_a_launch(lab: Lab, name: str) -> None:
+    lab.run(pair(20), "--note", "figure 2", duration_ms=1)
+    status = ranvier("status", "store")
+    [file], [copy] = (lab.store.glob(f"provenance/*-{it}") for it in (name, f"{name}.copy"))
+    file.write_bytes(file.read_bytes()[:40])
+    assert ranvier("status", "store") == status
+    done = call("verify", "store")
+    assert (done.returncode, file.name in done.stderr) == (1, True)
+    ranvier("verify", "store", "--repair")
+    assert file.read_bytes() == copy.read_bytes()
+
+    # Earlier releases wrote no copy. The advice is then carried out.
+    copy.unlink()
+    file.write_bytes(b"")
+    assert "no repair mends them" in call("verify", "store", "--repair").stderr
+    if name == "note-1":
+        ranvier("note", "store", "figure 2")
+    else:
+        file.unlink()
+    ranvier("verify", "store")
 
 
 @pytest.mark.parametrize("lacks_a_part", [False, True])

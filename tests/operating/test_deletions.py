@@ -1,5 +1,6 @@
 """Files go only when the user has confirmed a list of retired runs, or has named them."""
 
+import json
 import os
 import pty
 import re
@@ -182,6 +183,21 @@ def test_a_full_disk_is_emptied_by_the_commands_that_the_refusal_prints(lab: Lab
     assert done.stdout.split() == ["1", "0", "0", "1", "0"], done.stderr
     assert f"store --retired {first}`" in done.stderr
     assert f"store --current {second}`" in done.stderr
+
+
+def test_the_deletion_of_a_current_run_is_completed_once_there_is_room(lab: Lab, bucket: Bucket) -> None:
+    """Under a snapshot or an overdrawn quota, the deletion does not make room for its own record."""
+    launch = [*on_s3(lab, pair(20), 5), "--overwrite", "--json"]
+    retired, current = (json.loads(ranvier(*launch, "--seed", seed))["run_id"] for seed in (1, 2))
+    bucket.intercept = lambda method, _key: error(403, "QuotaExceeded") if method == "PUT" else None
+    deletion = ["remove", URL, "--current", current]
+    for words in deletion, deletion, ["status", URL]:
+        done = call(*words)
+        assert (done.returncode, f"`ranvier {' '.join(deletion)}` again" in done.stderr) == (1, True)
+    bucket.intercept = lambda _method, _key: None
+    ranvier(*deletion)
+    assert (retired_in(URL), bucket.count(current)) == ([retired], 0)
+    ranvier(*on_s3(lab, pair(20), 5), "--seed=3")
 
 
 def test_a_confirmed_list_is_not_deleted_without_a_record(lab: Lab, bucket: Bucket) -> None:

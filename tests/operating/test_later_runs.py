@@ -1,5 +1,6 @@
 """A command that was given before a run began, or whose request comes late, does not destroy that run."""
 
+import itertools
 import json
 import threading
 
@@ -69,28 +70,49 @@ def test_a_run_that_is_extended_while_its_removal_is_on_its_way_stays_whole(
     assert json.loads(ranvier("verify", URL, "--json"))["committed_ms"] == 10
 
 
-def test_a_restore_that_overtakes_a_deletion_in_a_full_store_loses_only_the_named_run(
-    lab: Lab, bucket: Bucket
+@pytest.mark.parametrize("first", ["restore", "deletion"])
+def test_of_a_deletion_in_a_full_store_and_a_restore_only_one_succeeds(
+    lab: Lab, bucket: Bucket, first: str
 ) -> None:
-    """Such a deletion has no record, so the restore cannot know of it."""
+    """Such a deletion has no record. The `first` command is given whole before each change of the other."""
     named, other = (
         json.loads(ranvier(*on_s3(lab, pair(20), 5), "--seed", seed, "--overwrite", "--json"))
         for seed in (1, 2)
     )
-    is_full, turn = True, threading.Lock()
+    commands = {"restore": ["restore", URL], "deletion": ["remove", URL, "--retired"]}
+    [second], before, winners = commands.keys() - {first}, dict(bucket.objects), set()
+    running: list[str] = []
+    codes: dict[str, int] = {}
+    changes, turn = itertools.count(), threading.Lock()
 
-    def restore(method: str, _key: str) -> Answer | None:
-        nonlocal is_full
-        if method == "DELETE" and turn.acquire(blocking=False):
-            is_full = False
-            ranvier("restore", URL)
+    def give(command: str) -> None:
+        running.append(command)
+        codes[command] = call(*commands[command], named["run_id"]).returncode
+        running.pop()
+
+    def intercept(method: str, _key: str) -> Answer | None:
+        if method in {"PUT", "DELETE"} and next(changes) == moment and turn.acquire(blocking=False):
+            give(first)
+        is_full = running[-1:] == ["deletion"] and codes.get("restore") != 0
         return error(403, "QuotaExceeded") if is_full and method == "PUT" else None
 
-    bucket.intercept = restore
-    assert "deleted" in call("remove", URL, "--retired", named["run_id"]).stderr
-    assert retired_in(URL) == [other["run_id"]]
-    ranvier("restore", URL)
-    assert json.loads(ranvier("verify", URL, "--json"))["spike_digest"] == other["spike_digest"]
+    # Later requests of a deletion are sent side by side, when the run has long lost its header.
+    for moment in range(4):
+        bucket.objects, bucket.intercept = dict(before), intercept
+        changes, turn = itertools.count(), threading.Lock()
+        codes.clear()
+        give(second)
+        bucket.intercept = lambda _method, _key: None
+        if first not in codes:
+            break
+        [winner] = (command for command, code in codes.items() if code == 0)
+        if first == "deletion" and moment > 0:
+            assert winner == "restore"
+        winners.add(winner)
+        current = named if winner == "restore" else other
+        assert json.loads(ranvier("verify", URL, "--json"))["spike_digest"] == current["spike_digest"]
+        assert retired_in(URL) == [other["run_id"]] * (winner == "restore")
+    assert winners == commands.keys()
 
 
 def test_a_new_run_outlasts_the_late_deletions_of_an_earlier_removal(lab: Lab, bucket: Bucket) -> None:

@@ -109,7 +109,7 @@ def test_so_does_one_whose_launch_has_found_the_disk_full(lab: Lab) -> None:
         kill -9 $!
         {RANVIER} verify disk/store >&2 && echo whole"""
     done = execute(*on_host("here"), "unshare", "--mount", "sh", "-c", script)
-    assert done.stdout == "kept\nwhole\n", done.stderr
+    assert done.stdout == "not-removed\nnot-removed\nkept\nwhole\n", done.stderr
 
 
 def test_so_does_one_whose_host_is_cut_off_from_its_store_and_from_ours(lab: Lab) -> None:
@@ -150,7 +150,9 @@ def test_so_does_the_run_of_a_script_between_two_stages(lab: Lab) -> None:
 def test_whoever_has_extended_a_run_does_not_pass_for_its_maker(lab: Lab) -> None:
     for duration_ms in 5, 10:
         lab.run(pair(20), duration_ms=duration_ms)
-    min(lab.store.glob("provenance/*.json")).unlink()
+    first = min(lab.store.glob("provenance/*.json"))
+    for file in first, first.with_suffix(".json.copy"):
+        file.unlink()
     assert "made by unknown" in call("prune", ".", "--state=finished", "--delete").stderr
 
 
@@ -162,3 +164,15 @@ def test_a_repair_takes_down_the_mark_of_one_that_was_killed(lab: Lab) -> None:
         done = execute(*on_host("elsewhere"), *prefix, RANVIER, "verify", "--repair", lab.store)
         assert bool(done.returncode) == bool(prefix)
     ranvier("remove", lab.store)
+
+
+def test_the_two_steps_of_a_removal_fail_if_the_first_is_refused(lab: Lab) -> None:
+    two_steps = ["sh", "-ec", '"$0" remove store --retired $("$0" remove store)', RANVIER]
+    machine = lab.launch(pair(20), "--window", 10)
+    lab.wait_for(lab.committed)
+    refused = execute(*two_steps)
+    assert (refused.returncode, "stop it first" in refused.stderr) == (2, True)
+    machine.kill()
+    for _ in range(2):
+        assert execute(*two_steps).returncode == 0
+        assert files_of(lab.store) == {}

@@ -3,7 +3,10 @@
 import json
 import shutil
 import zlib
+from pathlib import Path
 
+import numpy as np
+import pyarrow
 import pytest
 from known_issues.bucket import Answer, Bucket, error
 from known_issues.lab import QUIET, RANVIER, Lab, call, ranvier
@@ -58,7 +61,10 @@ def test_a_run_whose_last_commit_is_lost_without_a_copy_says_what_it_lacks_and_i
     assert read.stdout == spikes
     assert f"has {left_ms} of the {10 * windows} ms" in read.stderr
     assert "damaged: state/" in call("verify", lab.store).stderr
-    assert "lost its last records" in call(*lab.words(pair(20), duration_ms=10 * windows)).stderr
+    shutil.copytree(lab.store, "resumed")
+    resumed = call("run", "resumed", "--out=resumed", "--duration", 10 * windows, "--threads=1")
+    assert f"lacks its state at {left_ms} ms" in resumed.stderr
+    assert json.loads(ranvier("verify", "resumed", "--json"))["spike_digest"] == expected
     ranvier("verify", "--repair", lab.store)
     assert json.loads(ranvier("status", lab.store, "--json"))["committed_ms"] == left_ms
     assert lab.run(pair(20), duration_ms=10 * windows)["spike_digest"] == expected
@@ -143,3 +149,46 @@ def test_a_live_run_that_another_tool_has_copied_in_the_documented_order_is_repa
             shutil.copytree(f"store/{name}", f"backup/{name}")
     ranvier("verify", "--repair", "backup")
     assert rv.run(model, "backup", 150, **QUIET).digest == rv.run(model, 150, **QUIET).digest
+
+
+def test_a_record_that_a_late_write_has_replaced_is_mended_from_its_copy(lab: Lab) -> None:
+    """That happens on Ceph if a bucket's versioning is turned on while the write is on its way."""
+    lab.run(pair(20), duration_ms=10)
+    shutil.copytree("store", "other")
+    ranvier("run", "other", "--out=other", "--duration=15", "--threads=1")
+    expected = lab.run(pair(20), "--window=5", duration_ms=30)["spike_digest"]
+    late = max(Path("other/log").iterdir())
+    shutil.copy(late, "store/log")
+    assert call("spikes", "store").returncode == 1
+    assert late.name in ranvier("verify", "--repair", "store")
+    assert json.loads(ranvier("verify", "store", "--json"))["spike_digest"] == expected
+
+
+def test_a_long_log_that_is_extended_past_a_damaged_record_loses_nothing(lab: Lab) -> None:
+    """A launch does not read the old records of such a log, and does not touch them or their copies."""
+    lab.run(pair(20), "--window=0.1", duration_ms=15)
+    [record] = lab.store.glob("log/*-0000000005.json")
+    record.write_text("torn")
+    lab.run(pair(20), duration_ms=30)
+    for command in "spikes", "verify":
+        done = call(command, "store")
+        assert (done.returncode, record.name in done.stderr) == (1, True)
+    ranvier("verify", "--repair", "store")
+    assert rv.open("store").digest == rv.run(rv.Model.from_dict(pair(20)), 30, **QUIET).digest
+
+
+def test_each_store_that_shares_a_damaged_list_says_so_and_is_mended_by_itself() -> None:
+    ends = np.arange(100_000)
+    parquet.write_table(pyarrow.table({"source": ends % 400, "target": ends // 400}), "list.parquet")
+    model = rv.Model()
+    cells = model.add_population("E", 400)
+    model.connect(cells, cells, rv.FromParquet("list.parquet"), weight=1, delay=1)
+    for store in "a", "b":
+        rv.run(model, store, 1, **QUIET)
+    [a], [b] = (Path(store, "connection-lists").iterdir() for store in "ab")
+    assert a.samefile(b)
+    a.write_bytes(b"torn")
+    ranvier("verify", "--repair", "a")
+    assert b.name in call("verify", "b").stderr
+    ranvier("verify", "--repair", "b")
+    assert a.read_bytes() == b.read_bytes() == Path("list.parquet").read_bytes()

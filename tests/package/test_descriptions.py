@@ -26,5 +26,6 @@ def test_the_maker_of_a_run_is_unknown_if_the_record_of_a_launch_is_damaged() ->
         rv.run(model, "runs/store", duration, threads=1, progress=False)
     assert rv.list_runs("runs").column("user") != ["unknown"]
     first = min(Path("runs/store/provenance").glob("*.json"))
-    first.write_bytes(first.read_bytes().replace(b"user", b"usEr"))
+    for file in first, first.with_suffix(".json.copy"):
+        file.write_bytes(file.read_bytes().replace(b"user", b"USER"))
     assert rv.list_runs("runs").column("user") == ["unknown"]

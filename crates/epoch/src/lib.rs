@@ -66,7 +66,7 @@ pub use ranvier_request::Experiment;
 pub use rate_limit::{RateRule, Runaway, Verdicts, check_rate_limit, first_runaway};
 pub use recovery::Recovery;
 pub use settings::*;
-pub use shortfall::{asked_end, earlier_end, earlier_end_text, shortfall};
+pub use shortfall::{LACKS_A_LAUNCH, asked_end, earlier_end, earlier_end_text, shortfall};
 pub use standstill::{Standstill, Waiter};
 pub use status::{MachineState, Silence, State, Status, status, watched_status};
 pub use steering::*;

@@ -8,6 +8,9 @@ use ranvier_store::{EpochRecord, LogSummary, Record, Store, StoreError};
 
 use crate::{Epoch, OPEN_END};
 
+/// What readers and `status` say of a log that [lacks a launch](LogSummary::lacks_a_launch).
+pub const LACKS_A_LAUNCH: &str = "a later launch has taken it further, whose records are lost or were not copied; `ranvier verify` says more";
+
 /// The end that the last launch asked for, or the longest of those that have shared the run. `None` before the first epoch,
 /// and for a run that a script steers until the script has closed it.
 pub fn asked_end(log: &LogSummary) -> Option<Step> {
@@ -22,6 +25,7 @@ pub fn shortfall(log: &LogSummary) -> Option<String> {
     let ms = |step| log.header().time_grid().ms(step);
     let committed = ms(log.committed());
     match asked_end(log) {
+        _ if log.lacks_a_launch() => Some(format!("this run has {committed} ms, but {LACKS_A_LAUNCH}")),
         Some(end) if end > log.committed() => {
             Some(format!("this run has {committed} of the {} ms that were asked for", ms(end)))
         }

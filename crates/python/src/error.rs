@@ -82,6 +82,7 @@ impl From<StoreError> for PythonError {
             | StoreError::DamagedRunLog { .. }
             | StoreError::LostLog { .. }
             | StoreError::DamagedPart { .. }
+            | StoreError::LacksState(_)
             | StoreError::LostList { .. } => raise::DamagedStoreError::new_err(message),
             _ if error.is_transient() => raise::StoreUnavailableError::new_err(message),
             _ => raise::StoreError::new_err(message),

@@ -5,9 +5,12 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use ranvier_model::Step;
 
 use crate::layout::{PROVENANCE, bare};
+use crate::mending::Twins;
 use crate::seal::{seal, unseal};
 use crate::{LogSummary, Record, Result, RunId, Store};
 
@@ -16,7 +19,9 @@ pub(crate) const MARK: &str = "end-";
 /// Follows that in the name of the inputs that a script has given at that end.
 pub(crate) const OF_INPUTS: &str = "-before-inputs";
 /// The name of the mark of the latest launch.
-const LATEST: &str = "end-latest";
+pub(crate) const LATEST: &str = "end-latest";
+/// The name of the mark that gives up the epochs beyond the end of the log.
+pub(crate) const END_OF_LOG: &str = "end-of-log";
 
 impl Store {
     /// Notes that a launch for this `end` has finished, and has left this `log`.
@@ -26,20 +31,26 @@ impl Store {
         if passed == self.latest_passed_end(log).await? || self.has_old_format(log.run()).await? {
             return Ok(());
         }
-        Ok(self.backend.overwrite(&key, seal(&(passed, log.records()))).await?)
+        self.put_with_copy(key, seal(&(passed, log.records()))).await
     }
 
     /// The end that the latest launch has asked for, if the run had passed that or set out to. Any later record voids
     /// the mark.
     pub async fn latest_passed_end(&self, log: &LogSummary) -> Result<Option<Step>> {
-        let mark = self.get_sealed(&latest_key(log.run())).await?;
-        let mark: Option<(Option<Step>, u64)> = mark.and_then(|bytes| unseal(&bytes).ok());
+        let Twins { keys, .. } = Twins::beside(latest_key(log.run()));
+        let marks = try_join_all(keys.iter().map(|key| self.get_sealed(key))).await?;
+        let mark: Option<(Option<Step>, u64)> = marks.iter().flatten().find_map(|bytes| unseal(bytes).ok());
         Ok(mark.and_then(|(end, records)| end.filter(|_| records == log.records())))
     }
 
     /// Notes that a launch has asked for an end that the run had reached already.
     pub async fn note_asked_end(&self, run: RunId, end: Step) -> Result<()> {
-        Ok(self.backend.put(&mark_key(run, end), vec!["\n".into()]).await?)
+        self.put_with_copy(mark_key(run, end), "\n".into()).await
+    }
+
+    async fn put_with_copy(&self, key: String, mark: Bytes) -> Result<()> {
+        let Twins { keys, .. } = Twins::beside(key);
+        Ok(try_join_all(keys.iter().map(|key| self.backend.put(key, vec![mark.clone()]))).await.map(drop)?)
     }
 
     /// Whether a launch has asked for this end, which the run has reached.
@@ -69,7 +80,7 @@ impl Store {
         if ends.remove(&Step::MAX) {
             ends.insert(log.committed());
         }
-        let names = self.names_of(log.run(), PROVENANCE).await?;
+        let names = self.provenance_names(log.run()).await?;
         ends.extend(names.iter().filter_map(|name| bare(name).strip_prefix(MARK)?.parse::<Step>().ok()));
         Ok(ends)
     }
@@ -86,5 +97,5 @@ fn mark_key(run: RunId, end: Step) -> String {
 /// Whether this is the bare name of any of these marks.
 pub(crate) fn is_mark(name: &str) -> bool {
     let step = name.strip_suffix(OF_INPUTS).unwrap_or(name).strip_prefix(MARK);
-    name == LATEST || step.is_some_and(|step| step.parse::<Step>().is_ok())
+    [LATEST, END_OF_LOG].contains(&name) || step.is_some_and(|step| step.parse::<Step>().is_ok())
 }

@@ -96,6 +96,28 @@ pub enum StoreError {
         /// What the medium said of the first.
         why: String,
     },
+    /// The current run has been deleted without a record, and there are others.
+    #[error(
+        "the files of the run {run} are deleted, but {location} is still too full to record that, so nothing tells which run is \
+         current; give `ranvier remove {location} --current {run}` again once there is room"
+    )]
+    DeletionUnrecorded {
+        /// The directory or URL.
+        location: String,
+        /// Which run it was.
+        run: RunId,
+    },
+    /// A run cannot be made current without its header.
+    #[error(
+        "the run {run} in {location} is being deleted, or has lost its header, so it was not restored; if no deletion is \
+         under way, `ranvier verify --repair {location}` may mend it"
+    )]
+    Headless {
+        /// The directory or URL.
+        location: String,
+        /// Which run it is.
+        run: RunId,
+    },
     /// Nothing shows that the run log has not lost its end.
     #[error(
         "an earlier release has written the run log of {location}, and nothing shows that it has not lost a `restore`; see \
@@ -144,6 +166,11 @@ pub enum StoreError {
         /// What is wrong with it.
         why: String,
     },
+    /// A launch has found this part of the last commit's state missing, which a repair computes.
+    #[error(
+        "the part {0} is missing (if the log has lost its last records, restore those instead); `ranvier verify --repair` recomputes it"
+    )]
+    LacksState(String),
     /// Neither the store nor the file that a connection list came from has that list.
     #[error(
         "the connection list {} is gone or has changed, and {location} has no sound copy of it in {key}; \

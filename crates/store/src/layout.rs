@@ -45,6 +45,8 @@ pub const NOTE: &str = "note";
 pub const LAUNCH_NOTE: &str = "launch-note";
 /// An earlier launch's note. While the run's note has this text, that of the last launch counts in its place.
 pub const OUTDATED_NOTE: &str = "outdated-note";
+/// Ends the name of the copy of a note, of a mark or of the record of a launch, which lies beside it.
+pub const COPY_MARK: &str = ".copy";
 /// Begins the name of the word that a machine has left, in that folder too.
 pub const FAREWELL: &str = "left-";
 /// The name of the probe that a launch keeps while it copies a parent's state.
@@ -231,6 +233,11 @@ fn bare_list_name(list: &ListId) -> String {
 /// Whether this is the name of some run's secret, or of an unfinished write of one.
 pub fn is_secret(name: &str) -> bool {
     bare(target_of(name)) == SECRET
+}
+
+/// The name of the object that this one is a copy of, by its [`COPY_MARK`]. Any other name is returned unchanged.
+pub fn original_of(name: &str) -> &str {
+    name.strip_suffix(COPY_MARK).unwrap_or(name)
 }
 
 /// The name that a temporary file was meant to take. Any other name is returned unchanged.

@@ -5,9 +5,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FIRST_RECORD, header_key, name_in, owner_of, record_copy_key, record_key};
+use crate::ends::LATEST;
+use crate::layout::{
+    COPY_MARK, FIRST_RECORD, PROVENANCE, bare, header_key, name_in, owner_of, parse_record_name,
+    record_copy_key, record_key,
+};
+use crate::note::last_note_key;
 use crate::seal::{checksum_of, corrected, is_sound};
-use crate::{BackendError, Damage, LogSummary, PartContent, Result, RunId, Store, StoreError};
+use crate::{BackendError, Creation, Damage, LogSummary, PartContent, Result, RunId, Store, StoreError};
 
 /// No record is longer. A file of holes can have any length.
 const MOST_RECORD_BYTES: u64 = 1 << 29;
@@ -18,6 +23,14 @@ pub(crate) struct Twins {
     pub keys: Vec<String>,
     /// So many of the first must be there if any is. The others may never have been written.
     pub needed: usize,
+}
+
+impl Twins {
+    /// An object that no record names, and the copy beside it. Only that copy shows its loss.
+    pub fn beside(key: String) -> Self {
+        let copy = format!("{key}{COPY_MARK}");
+        Self { keys: vec![key, copy], needed: 1 }
+    }
 }
 
 /// An object that does not hold its record.
@@ -42,6 +55,15 @@ impl Store {
         if self.copies_at_once() {
             self.write_copies().await;
         }
+    }
+
+    /// Creates an object with a copy [beside](Twins::beside) it, and tells whether its key was free.
+    pub(crate) async fn create_with_copy(&self, key: &str, bytes: Bytes) -> Result<bool> {
+        let is_created = self.backend.create(key, bytes.clone()).await? == Creation::Created;
+        if is_created {
+            self.keep_copy(key.into(), format!("{key}{COPY_MARK}"), bytes).await;
+        }
+        Ok(is_created)
     }
 
     /// A launch leaves the copies alone on a medium where no landmark keeps it from writing them into a backup.
@@ -115,10 +137,11 @@ impl Store {
         };
         let mut twins =
             Vec::from_iter([self.header_twins(run).await?].into_iter().chain((1..records).map(twins_of)));
-        twins.extend(self.all_last_inputs_twins(run).await?);
+        twins.extend(self.twins_beside_log(run, has_copies).await?);
         while !twins.is_empty() {
-            for flaw in self.flaws(std::mem::take(&mut twins)).await?.into_iter().filter(is_chosen) {
-                if self.mend(&flaw).await? {
+            for flaw in self.flaws(std::mem::take(&mut twins)).await? {
+                let flaw = self.replaced_record(run, &flaw).await?.unwrap_or(flaw);
+                if is_chosen(&flaw) && self.mend(&flaw).await? {
                     mended.extend(flaw.damage());
                 }
             }
@@ -131,6 +154,17 @@ impl Store {
             }
         }
         Ok(mended)
+    }
+
+    /// The fault of a copy that differs lies with its record, if the next record follows the copy. A service that has stopped to
+    /// honour create-if-absent lets a late write replace a record.
+    async fn replaced_record(&self, run: RunId, flaw: &Flaw) -> Result<Option<Flaw>> {
+        let number = parse_record_name(name_in(&flaw.key)).filter(|&it| flaw.key == record_copy_key(run, it));
+        let Some(number) = number.filter(|_| flaw.record.is_some()) else { return Ok(None) };
+        let Some(copy) = self.get_sealed(&flaw.key).await?.filter(|it| is_sound(it)) else { return Ok(None) };
+        let is_followed = self.is_followed(run, (number, checksum_of(&copy).unwrap_or_default())).await?;
+        let record = Some((flaw.key.clone(), copy));
+        Ok(is_followed.then(|| Flaw { key: record_key(run, number), why: Some("has been replaced"), record }))
     }
 
     /// Without a run log, only its other records show a run that has lost its header.
@@ -165,10 +199,25 @@ impl Store {
     pub(crate) async fn hidden_damage(&self, log: &LogSummary) -> Result<Vec<Damage>> {
         let mut twins = self.run_log_twins().await?;
         twins.push(self.header_twins(log.run()).await?);
-        twins.extend(self.all_last_inputs_twins(log.run()).await?);
+        twins.extend(self.twins_beside_log(log.run(), true).await?);
         let lost =
             self.lost_last_record(log).await?.map(|key| Flaw { key, why: Some("is missing"), record: None });
         Ok(self.flaws(twins).await?.into_iter().chain(lost).filter_map(Flaw::damage).collect())
+    }
+
+    /// What a run keeps beside its log and cannot compute again. Unless it `has_copies`, it is not to get any.
+    async fn twins_beside_log(&self, run: RunId, has_copies: bool) -> Result<Vec<Twins>> {
+        let names = self.provenance_names(run).await?;
+        let launches = names.iter().filter(|name| parse_record_name(name).is_some() || bare(name) == LATEST);
+        let keys = launches.map(|name| format!("{PROVENANCE}/{name}")).chain(last_note_key(run, &names));
+        let mut twins = self.all_last_inputs_twins(run).await?;
+        for mut pair in keys.map(Twins::beside) {
+            if !has_copies && !self.exists(&pair.keys[1]).await? {
+                pair.keys.pop();
+            }
+            twins.push(pair);
+        }
+        Ok(twins)
     }
 
     /// Format 3 has its header twice. In a mirror the first record may be that of another run.

@@ -7,8 +7,9 @@ use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{LAUNCH_NOTE, NOTE, OUTDATED_NOTE, PROVENANCE, bare};
-use crate::seal::{corrected, seal, unseal};
-use crate::{Creation, Result, RunId, Store};
+use crate::mending::Twins;
+use crate::seal::{seal, unseal};
+use crate::{Result, RunId, Store};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Note {
@@ -25,6 +26,15 @@ pub(crate) fn version_of_note(name: &str) -> Option<u32> {
 
 fn key_of(run: RunId, version: u32) -> String {
     run.key(PROVENANCE, &format!("{NOTE}-{version}"))
+}
+
+fn last_version(names: &[String]) -> Option<u32> {
+    names.iter().filter_map(|name| version_of_note(bare(name))).max()
+}
+
+/// The key of the version that counts, among the `names` of the run's provenance.
+pub(crate) fn last_note_key(run: RunId, names: &[String]) -> Option<String> {
+    last_version(names).map(|version| key_of(run, version))
 }
 
 fn text_of(note: &str) -> Option<String> {
@@ -67,11 +77,11 @@ impl Store {
     /// Gives the new note, if the `change` makes one.
     async fn change_note(&self, run: RunId, change: impl Fn(Note) -> Option<Note>) -> Result<Option<Note>> {
         loop {
-            let (version, old) = self.last_note(run, &self.names_of(run, PROVENANCE).await?).await?;
+            let (version, old) = self.last_note(run, &self.provenance_names(run).await?).await?;
             let (key, Some(new)) = (key_of(run, version.saturating_add(1)), change(old)) else {
                 return Ok(None);
             };
-            if self.backend.create(&key, seal(&new)).await? == Creation::Created {
+            if self.create_with_copy(&key, seal(&new)).await? {
                 self.show_to_earlier_releases(run, &new).await?;
                 return Ok(Some(new));
             } else if version == u32::MAX {
@@ -83,11 +93,9 @@ impl Store {
     async fn last_note(&self, run: RunId, names: &[String]) -> Result<(u32, Note)> {
         let has_old = names.iter().any(|name| [NOTE, LAUNCH_NOTE].contains(&bare(name)));
         let old = if has_old { self.unnumbered_note(run).await? } else { Note::default() };
-        let Some(version) = names.iter().filter_map(|name| version_of_note(bare(name))).max() else {
-            return Ok((0, old));
-        };
-        let bytes = self.get_sealed(&key_of(run, version)).await?;
-        let note = bytes.and_then(|bytes| unseal(&corrected(&bytes)?).ok());
+        let Some(version) = last_version(names) else { return Ok((0, old)) };
+        let found = self.best_of(&Twins::beside(key_of(run, version))).await?;
+        let note = found.and_then(|(_, bytes)| unseal(&bytes).ok());
         // It still keeps the run from being pruned.
         let damaged =
             || Note { text: Some("(this note is damaged)".into()), is_by_hand: true, offered: None };

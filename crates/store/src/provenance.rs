@@ -1,12 +1,15 @@
 //! Who launched a run, how and why. No result depends on any of it, so it is kept beside the log and not in it.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{PROVENANCE, parse_record_name, record_name};
+use crate::layout::{PROVENANCE, original_of, parse_record_name, record_name};
+use crate::mending::Twins;
 use crate::seal::{seal, unseal};
-use crate::{Creation, Result, RunId, Store};
+use crate::{Result, RunId, Store};
 
 /// The record of a run's first launch is looked for among so many epochs. A leader may take one to gather its machines.
 const FIRST_EPOCHS: usize = 4;
@@ -83,20 +86,25 @@ impl Store {
                 follows_another || self.exists(&run.key(PROVENANCE, &record_name(earlier))).await?;
         }
         let stored = StoredLaunch { launch: launch.clone(), follows_another };
-        let creation = self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(&stored)).await?;
-        Ok(creation == Creation::Created && follows_another)
+        let key = run.key(PROVENANCE, &record_name(epoch));
+        Ok(self.create_with_copy(&key, seal(&stored)).await? && follows_another)
     }
 
-    /// Reads the launches and the note. A launch whose record is damaged is left out.
+    /// The run's names in [`PROVENANCE`], in order. A copy counts as its original, which may be lost.
+    pub(crate) async fn provenance_names(&self, run: RunId) -> Result<Vec<String>> {
+        let names = self.names_of(run, PROVENANCE).await?;
+        Ok(BTreeSet::from_iter(names.iter().map(|name| original_of(name).to_owned())).into_iter().collect())
+    }
+
+    /// Reads the launches and the note. A launch is left out if its record and the copy are damaged.
     pub async fn provenance(&self, run: RunId) -> Result<Provenance> {
-        let mut names = self.names_of(run, PROVENANCE).await?;
+        let mut names = self.provenance_names(run).await?;
         let note = self.note_among(run, &names).await?;
         names.retain(|name| parse_record_name(name).is_some());
-        names.sort_unstable();
-        let read = async |name: String| self.get_sealed(&format!("{PROVENANCE}/{name}")).await;
+        let read = async |name: String| self.best_of(&Twins::beside(format!("{PROVENANCE}/{name}"))).await;
         let records: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         let stored: Vec<StoredLaunch> =
-            records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()).collect();
+            records.iter().flatten().filter_map(|(_, bytes)| unseal(bytes).ok()).collect();
         let lacks_a_launch =
             stored.len() < records.len() || stored.first().is_some_and(|it| it.follows_another);
         Ok(Provenance { lacks_a_launch, launches: stored.into_iter().map(|it| it.launch).collect(), note })

@@ -78,7 +78,7 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
-    /// A record of either log, its copy, or the secret.
+    /// A record of either log or of a launch, the note, a mark, or the secret.
     Record,
 }
 
@@ -108,7 +108,8 @@ impl Store {
     }
 
     async fn find_damage(&self) -> Result<Verification> {
-        let (audit, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
+        let (mut audit, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
+        self.note_later_launch(&mut audit.summary).await?;
         let (log, header) = (&audit.summary, audit.summary.header());
         self.check_no_epoch_is_lost(log).await?;
         let state_bytes = log.last_commit().map_or(0, |last| last.state.bytes());

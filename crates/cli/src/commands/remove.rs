@@ -1,7 +1,7 @@
 //! `ranvier remove`
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
 use ranvier_run::{Activity, Deletion, command_on, command_to_delete};
@@ -19,13 +19,14 @@ pub async fn remove(RemoveArgs { store, runs, retired, current, force }: RemoveA
         (_, Some(run)) => delete_named(&store, [run].into(), Consent::NamedAsCurrent, activity).await?,
         (true, _) if runs.is_empty() => delete_listed(&store, activity).await?,
         (true, _) => delete_named(&store, runs.into_iter().collect(), Consent::Named, activity).await?,
-        (false, None) => retire(&store.pinned().await?, activity).await?,
+        (false, None) => retire(&store, activity).await.inspect_err(|_| print_refusal())?,
     }
     Ok(Exit::Done)
 }
 
 /// Prints the names of the runs whose room can then be freed.
 async fn retire(store: &Store, activity: Activity) -> Result<()> {
+    let store = &store.pinned().await?;
     let seen = store.runs().await?;
     ranvier_run::remove(store, &seen, activity).await?;
     match seen.current {
@@ -48,6 +49,14 @@ async fn retire(store: &Store, activity: Activity) -> Result<()> {
         ));
     }
     Ok(candidates.iter().try_for_each(|it| writeln!(io::stdout(), "{}", it.run))?)
+}
+
+/// The shell drops the exit code of the inner command in `remove STORE --retired $(ranvier remove STORE)`. So that prints a word
+/// which is no name of a run, and the outer one fails for it.
+fn print_refusal() {
+    if !io::stdout().is_terminal() {
+        _ = writeln!(io::stdout(), "not-removed");
+    }
 }
 
 async fn delete_named(

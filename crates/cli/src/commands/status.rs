@@ -46,11 +46,14 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
     let state = loading.as_deref().unwrap_or(state);
     let state = match (&status.waiting, status.until_ms) {
         (Some(why), _) => format!("waiting {why}"),
-        (None, Some(until_ms)) if state != "finished" => format!("{state}, on the way to {until_ms} ms"),
+        (None, Some(until_ms)) if state != "finished" && !status.lacks_a_launch => {
+            format!("{state}, on the way to {until_ms} ms")
+        }
         _ => state.to_owned(),
     };
     let mut rows = vec![("state", state)];
     rows.extend(status.earlier_until_ms.map(|ms| ("WARNING", ranvier_epoch::earlier_end_text(ms))));
+    rows.extend(status.lacks_a_launch.then(|| ("WARNING", ranvier_epoch::LACKS_A_LAUNCH.to_owned())));
     rows.extend(status.unheard_machines.iter().map(|machine| ("not signed off", machine.clone())));
     if let Some((few, why)) =
         too_few(status.machines_used, status.machines_wanted).zip(status.epoch_reason.as_ref())

@@ -41,6 +41,9 @@ struct Findings {
     windows_with_repeats_ms: Vec<[f64; 2]>,
     unchecked_changes_ms: Vec<f64>,
     replayed: Option<ReplayedSample>,
+    /// Whether the damage is what a repair has left.
+    #[serde(skip)]
+    is_repaired: bool,
 }
 
 /// How many neurons were computed again, and how many committed spikes they fired again.
@@ -125,6 +128,10 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
             Err(error) if error.is_full() => patient.mend_records().await?,
             outcome => outcome?,
         };
+        // The check below says what is wrong with a log that cannot be read.
+        if let Ok(log) = store.existing_summary().await {
+            patient.tied_to(&log).await?.give_up_later_epochs(&log).await?;
+        }
     }
     let mut verification = store.verify().await?;
     let is_old = verification.log.header().numerics != ranvier_run::NUMERICS_VERSION;
@@ -171,6 +178,7 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         windows_with_repeats_ms: windows_with_repeats.iter().map(|it| [ms(it.start), ms(it.end)]).collect(),
         unchecked_changes_ms: unchecked_changes.into_iter().map(ms).collect(),
         replayed: None,
+        is_repaired: repairs,
     };
     Ok((findings, log))
 }
@@ -186,8 +194,13 @@ impl Findings {
             ));
         }
         let keys = Vec::from_iter(self.damaged.iter().map(|part| part.key.as_str())).join(", ");
-        (!keys.is_empty())
-            .then(|| format!("damaged: {keys}; `ranvier verify --repair {store}` recomputes them"))
+        let advice = match self.is_repaired {
+            false => format!("`ranvier verify --repair {store}` recomputes them"),
+            true => "no repair mends them, so restore them from a backup. Results need no note and no record of a launch: \
+                     `ranvier note` replaces the one, and the other can be deleted"
+                .to_owned(),
+        };
+        (!keys.is_empty()).then(|| format!("damaged: {keys}; {advice}"))
     }
 
     fn warn_of_unchecked_changes(&self, model: &str) {

@@ -200,14 +200,15 @@ fn a_log_that_has_lost_its_last_epochs_is_not_written_on() {
 }
 
 #[test]
-fn a_log_that_has_lost_its_last_commits_is_not_written_on() {
+fn a_log_that_has_lost_its_last_commits_is_written_on_only_from_a_state_that_is_computed_again() {
     let lab = Lab::new();
     lab.run("store", 60.0, "--window 20");
     lose_records(&lab, 3);
-    let message = refusal_without_a_write(&lab, "run model --out store --duration 80");
-    assert!(message.contains("lost its last records") && message.contains("--repair"), "{message}");
+    let message = refusal_without_a_write(&lab, "verify store");
+    assert!(message.contains("damaged: state/") && message.contains("--repair"), "{message}");
 
-    lab.stdout("verify store --repair");
+    let output = lab.command("run model --out store --duration 80 --threads 1").output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("lacks its state at 20 ms"));
     lab.finish_and_compare("store", "");
 }
 

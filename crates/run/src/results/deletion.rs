@@ -53,8 +53,12 @@ impl Deletion {
         activity: Activity,
     ) -> Result<(), Error> {
         let Self { store, runs, candidates } = self;
-        let is_known =
-            |run: RunId| runs.has(run) || runs.is_deleted(run) || candidates.iter().any(|it| it.run == run);
+        let is_known = |run: RunId| {
+            runs.has(run)
+                || runs.is_deleted(run)
+                || runs.is_headless(run)
+                || candidates.iter().any(|it| it.run == run)
+        };
         if let Some(run) = picked.iter().find(|&&run| !is_known(run)) {
             return Err(Error::Refused(format!(
                 "there is no run {run} in {store}, so nothing was deleted; `ranvier status` lists the retired runs"

@@ -35,6 +35,8 @@ pub struct StatusReport {
     pub until_ms: Option<f64>,
     /// A later end that an earlier launch asked for. That launch may have been given up, or may only be down.
     pub earlier_until_ms: Option<f64>,
+    /// Whether the store has the state of a later launch than its log knows of.
+    pub lacks_a_launch: bool,
     /// How many machines the run was launched for.
     pub machines_wanted: usize,
     /// How many the last epoch has. If that is fewer, the run has lost some, or never had them.
@@ -133,6 +135,7 @@ impl StatusReport {
             waiting_for_machine,
             until_ms: asked_end(&seen.log).map(ms),
             earlier_until_ms: None,
+            lacks_a_launch: seen.log.lacks_a_launch(),
             machines_wanted: epoch.map_or(0, |epoch| epoch.metadata.machines_wanted),
             machines_used: epoch.map_or(0, |epoch| epoch.members.len()),
             working_machines: epoch.map_or(0, |epoch| epoch.workers().count()),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join, try_join_all, try_join3};
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
@@ -211,14 +211,20 @@ impl Store {
     }
 
     /// Makes sure that the `log` which has just been read is all that the run has, and is the [expected](Store::expecting) one.
-    /// Copies stand in for its last records, and a launch puts them back.
+    /// Copies stand in for its last records, and a launch puts them back. A launch also looks for later parts by itself.
     pub(super) async fn confirm_opened(&self, log: &mut impl LogFold) -> Result<()> {
         let (run, bookmark) = (log.summary().run(), self.expected.map_or((0, 0), |it| it.bookmark));
         loop {
             let summary = log.summary();
             let copy =
                 async { if self.copies_at_once() { self.record_in_copy(summary).await } else { Ok(None) } };
-            let ((), Some(copy)) = try_join(self.confirm_bookmark(run, bookmark), copy).await? else { break };
+            let is_final = !self.is_of_a_launch && summary.is_finished();
+            let later = async { Ok(is_final && self.has_later_state(summary).await?) };
+            let ((), copy, later) = try_join3(self.confirm_bookmark(run, bookmark), copy, later).await?;
+            let Some(copy) = copy else {
+                log.summary_mut().lacks_a_launch |= later;
+                break;
+            };
             let number = log.summary().records();
             if self.is_of_a_launch {
                 let guarded =

@@ -10,6 +10,7 @@ mod history;
 mod index;
 mod inheritance;
 mod kept_states;
+mod later_parts;
 mod lineage;
 mod links;
 mod loss;

@@ -52,6 +52,7 @@ pub struct LogSummary {
     pub(super) records: u64,
     /// What the next record has to name.
     pub(super) links: Links,
+    pub(super) lacks_a_launch: bool,
 }
 
 /// The content of a record, and its number in the log.
@@ -91,6 +92,7 @@ impl LogSummary {
             repairs: Arc::default(),
             records: 1,
             links: Links::new(),
+            lacks_a_launch: false,
         }
     }
 
@@ -156,8 +158,15 @@ impl LogSummary {
 
     /// Whether the latest epoch has reached its end. A longer run may still extend it.
     pub fn is_finished(&self) -> bool {
-        self.epoch()
-            .is_some_and(|epoch| self.committed() >= epoch.until && epoch.change == self.change_record())
+        let is_at_end =
+            |epoch: &EpochRecord| self.committed() >= epoch.until && epoch.change == self.change_record();
+        !self.lacks_a_launch && self.epoch().is_some_and(is_at_end)
+    }
+
+    /// Whether the records end with a finished launch, but their reader has found the state of a later one in the store. Such a run
+    /// is not finished.
+    pub fn lacks_a_launch(&self) -> bool {
+        self.lacks_a_launch
     }
 
     /// All committed activity. That of a parent is not included.
@@ -361,6 +370,7 @@ impl LogFold for LogSummary {
         self.check_next(&next)?;
         let record = self.records;
         self.records += 1;
+        self.lacks_a_launch = false;
         match next {
             Record::Header(_) => unreachable!("refused above"),
             Record::Epoch(epoch) => {

@@ -93,7 +93,30 @@ impl Store {
             }
             Ok(())
         };
-        Ok(self.change_runs(restore).await?.current)
+        // In a store that was too full for a record, only the missing header shows a deletion.
+        let is_headless =
+            async || Result::<_>::Ok(replacing != Some(run) && !self.exists(&header_key(run)).await?);
+        let refusal = || StoreError::Headless { location: self.to_string(), run };
+        if is_headless().await? {
+            return Err(if self.runs().await?.has(run) { refusal() } else { self.gone() });
+        }
+        let outcome = self.change_runs(restore).await.map(|runs| runs.current);
+        let is_recorded = outcome == Ok(Some(run)) || self.seen().begun == Some(run);
+        if !is_recorded || !is_headless().await? {
+            return outcome;
+        }
+        let undo = |runs: &mut Runs| {
+            if runs.current.is_none_or(|it| it == run) {
+                runs.retire_current();
+                runs.is_in_doubt = false;
+                if let Some(before) = replacing.filter(|&it| runs.has(it)) {
+                    runs.make_current(before);
+                }
+            }
+            Ok(())
+        };
+        self.change_runs(undo).await?;
+        Err(refusal())
     }
 
     /// Retires a run if it is still the current one, and leaves the store without any.

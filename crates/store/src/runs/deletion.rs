@@ -3,10 +3,15 @@
 //! A record of the run log first says that they are garbage, so a deletion that ends halfway leaves nothing else. Then their
 //! headers go, and a second record says so. A header that is there after that has been put back, and its run is no garbage.
 //! The run log itself is never deleted, so none of its names is ever used again.
+//!
+//! A store that is too full for a record still takes deletions. There the missing header stands for the record: a deletion takes
+//! the header and then reads the run log, and a [restore](Store::restore) writes its record and then looks for the header. So at
+//! least one of them learns of the other, and undoes its step.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use super::Runs;
@@ -64,6 +69,7 @@ impl Store {
         }
         // A full store cannot record which run is current, so there the names have to do.
         if let Err(doubt) = self.check_current_is_known(seen)
+            && !seen.headless.is_some_and(|run| consent == Consent::NamedAsCurrent && doomed.contains(&run))
             && (consent == Consent::Listed || !self.is_full().await?)
         {
             return Err(doubt);
@@ -73,13 +79,17 @@ impl Store {
             false => Err(StoreError::UsedMeanwhile(self.to_string())),
         };
         let refusals = match self.change_runs(record).await {
-            Ok(runs) => self.tied_to_tip(runs.tip).await?.sweep(doomed, true).await?,
+            Ok(runs) => self.tied_to_tip(runs.tip).await?.sweep(doomed, None).await?,
             // Only the deletion itself can make room for its record.
             Err(error) if consent != Consent::Listed && (error.is_full() || seen.is_in_doubt) => {
-                record(&mut self.runs().await?)?;
-                let refusals = self.sweep(doomed, false).await?;
-                if !seen.is_in_doubt {
+                let taken = self.take_headers(doomed, async || record(&mut self.runs().await?)).await?;
+                let refusals = self.sweep(doomed, Some(&taken)).await?;
+                if !seen.is_in_doubt || seen.headless.is_some_and(|run| doomed.contains(&run)) {
                     unless_full(self.change_runs(record).await)?;
+                }
+                let runs = self.runs().await?;
+                if let Some(run) = runs.headless.filter(|run| runs.is_in_doubt && doomed.contains(run)) {
+                    return Err(StoreError::DeletionUnrecorded { location: self.to_string(), run });
                 }
                 refusals
             }
@@ -102,9 +112,38 @@ impl Store {
         }
     }
 
-    /// Deletes the objects of the `doomed` runs, and stops if one of those is put back meanwhile.
-    async fn sweep(&self, doomed: &BTreeSet<RunId>, is_recorded: bool) -> Result<Refusals> {
-        let mut objects = self.objects_by_run().await?;
+    /// Begins a deletion without a record, if the runs pass the `check` both before their headers go and after. Gives the keys of those
+    /// that have gone. The copy of a header stays meanwhile, so a repair mends a run whose header is not put back.
+    async fn take_headers(
+        &self,
+        doomed: &BTreeSet<RunId>,
+        check: impl AsyncFn() -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let runs = Vec::from_iter(doomed.iter().copied().filter(|run| !run.is_old()));
+        let mut keys = Vec::from_iter(runs.iter().map(|&run| header_key(run)));
+        let headers = try_join_all(keys.iter().map(|key| self.backend.get(key))).await?;
+        check().await?;
+        let refusals = self.try_to_delete(&keys).await?;
+        let Err(error) = check().await else {
+            keys.retain(|key| refusals.iter().all(|(refused, _)| refused != key));
+            return Ok(keys);
+        };
+        for (run, header) in runs.into_iter().zip(headers) {
+            // Another deletion may have been recorded meanwhile.
+            if let Some(header) = header
+                && self.runs().await?.has(run)
+            {
+                self.backend.create(&header_key(run), header).await?;
+            }
+        }
+        Err(error)
+    }
+
+    /// Deletes the objects of the `doomed` runs, and stops if one of those is put back meanwhile. A deletion without a record has
+    /// `taken` their headers. If one is there again, a repair has put it back.
+    async fn sweep(&self, doomed: &BTreeSet<RunId>, taken: Option<&[String]>) -> Result<Refusals> {
+        let (mut objects, is_recorded) = (self.objects_by_run().await?, taken.is_none());
+        objects.values_mut().for_each(|keys| keys.retain(|key| !taken.unwrap_or_default().contains(key)));
         objects.retain(|run, _| doomed.contains(run));
         if is_recorded {
             self.check_none_counts(doomed).await?;

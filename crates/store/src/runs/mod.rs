@@ -120,6 +120,11 @@ impl Runs {
         self.retired.iter().filter(|run| !run.is_removed)
     }
 
+    /// Whether the run log calls the run current, though it has lost its header and its first record, or all its files.
+    pub fn is_headless(&self, run: RunId) -> bool {
+        self.headless == Some(run)
+    }
+
     /// Whether any objects that the run still has are garbage.
     pub fn is_deleted(&self, run: RunId) -> bool {
         self.deleted.contains(&run)

@@ -11,7 +11,7 @@ use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     FAREWELL, FIRST_RECORD, FORK_MARK, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
     LOG_COPIES, NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK,
-    WORK_MARK, bare, name_in, owner_of, parse_part_name, parse_record_name, record_name,
+    WORK_MARK, bare, name_in, original_of, owner_of, parse_part_name, parse_record_name, record_name,
 };
 use crate::old::MARKS;
 use crate::{Author, Result, RunId, Store};
@@ -124,6 +124,7 @@ fn is_record(name: &str) -> bool {
 }
 
 fn is_provenance(name: &str) -> bool {
+    let name = original_of(name);
     [NOTE, LAUNCH_NOTE, OUTDATED_NOTE].contains(&name)
         || is_record(name)
         || crate::ends::is_mark(name)

@@ -66,9 +66,13 @@ impl Store {
             return Ok(());
         }
         let all = Vec::from_iter(runs.all().map(|run| run.to_string())).join(" and ");
+        let deletion = runs.headless.map(|run| {
+            format!(". If its current run was deleted while it was full, give `ranvier remove {self} --current {run}` again")
+        });
         Err(self.unfit(format!(
             "it holds the runs {all}, and nothing tells which is current, as when one store is copied over another or \
-             the run log has lost its end; choose one with `ranvier restore {self} RUN`"
+             the run log has lost its end; choose one with `ranvier restore {self} RUN`{}",
+            deletion.unwrap_or_default()
         )))
     }
 

@@ -276,7 +276,7 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
         backend.delete(&record_key(number).replace("log/", "log-copies/")).await.unwrap();
         let outcome = async { store.check_log_is_complete(&store.existing_summary().await?).await };
         match outcome.await.unwrap_err() {
-            StoreError::DamagedPart { .. } => assert_eq!(number, history.records() - 1),
+            StoreError::LacksState(_) => assert_eq!(number, history.records() - 1),
             error => assert!(matches!(error, StoreError::LostLog { .. }), "{error}"),
         }
     }

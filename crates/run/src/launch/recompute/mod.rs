@@ -1,6 +1,7 @@
 //! Beginning a run from a state that was not kept. One machine computes that state again, and writes it for the new run,
 //! which becomes the store's current one only when it is complete.
 
+mod last_state;
 mod new_run;
 mod paging;
 mod way;
@@ -16,9 +17,10 @@ use futures::{Stream, StreamExt, stream};
 use ranvier_epoch::{Ending, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, Settings};
 use ranvier_model::{Continuation, Step};
 use ranvier_request::Recomputation;
-use ranvier_store::{RunId, Store};
+use ranvier_store::{RunId, Store, StoreError};
 use tokio::runtime::Handle;
 
+use self::last_state::compute_last_state;
 use self::new_run::NewRun;
 use self::way::{Way, random};
 use super::keep::missed_states;
@@ -95,6 +97,9 @@ pub(super) async fn take_part(
                         .recounted
                         .extend(totals.into_iter().map(|(step, it)| ((run, step), it)));
                     Ok(())
+                }
+                ranvier_epoch::Error::Store(StoreError::LacksState(key)) => {
+                    compute_last_state(store, key, settings.controller.is_some(), events).await
                 }
                 error => Err(error.into()),
             }

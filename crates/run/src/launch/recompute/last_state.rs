@@ -1,0 +1,44 @@
+//! Computing the state of the last commit again, for a launch that finds it missing. A backup of a live run lacks it if the run
+//! has committed during the copy.
+
+use ranvier_epoch::Event;
+use ranvier_store::{Store, StoreError};
+
+use super::{LOOK_EVERY, aside};
+use crate::{Error, repair};
+
+/// Repairs the current run, which lacks the part `key` of its last state. Another launch may be quicker.
+///
+/// The commits that have deleted that state may be lost, and not just left out of a copy. If a script has given inputs for them,
+/// only the script goes on by itself, since it gives them again.
+pub(super) async fn compute_last_state(
+    store: &Store,
+    key: String,
+    is_of_a_script: bool,
+    mut on_event: impl FnMut(Event),
+) -> Result<(), Error> {
+    let patient = store.with_patience(|_| ());
+    let log = patient.existing_summary().await?;
+    if !is_of_a_script && patient.may_have_lost_inputs(&log).await? {
+        return Err(StoreError::LacksState(key).into());
+    }
+    on_event(Event::Warning(format!(
+        "{store} lacks its state at {} ms, as a copy of a live run does, so this machine first computes that again",
+        log.header().time_grid().ms(log.committed())
+    )));
+    let store = patient.of_run(log.run()).tied_to(&log).await?;
+    aside(async move || {
+        let own = async { repair(&store, &store.verify().await?, drop).await };
+        let of_another = async {
+            while store.missing_state(&store.existing_summary().await?).await?.is_some() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            repaired = own => repaired,
+            repaired = of_another => repaired,
+        }
+    })
+    .await
+}
