@@ -23,6 +23,9 @@ Later epochs are *given up* by a small mark. A launch writes it if the copies ar
 | taking over all copies, whatever they lack | A window without its inputs cannot be computed, and so no later state can |
 | a mark | **Chosen.** It deletes nothing |
 
+**A race that the first fix had.** Three machines resumed a backup, and in one launch of about twenty one of them failed while it loaded the state. Any growth of the log had excused a missing state, as that of a live run, and here another machine was putting records back from their copies.
+Now only a new state excuses it. A machine that finds the state missing later, as one of a late wave can, repairs the run too, and joins it anew. 120 launches then passed in a row.
+
 **Tests.** `tests/operating/test_backups.py` copies a loop in all six orders of its parts, and resumes a run on one machine and on three. Two older tests asked for the refusal of a launch that lacks its state. They now ask for the warning and for the right digest.
 
 **Cost.** None for a sound store. Parts of epochs that the run never reaches again stay until it is deleted. Each machine of a launch begins to compute the state, until one has written it, and the network has to fit on one machine, as for any repair.

@@ -32,6 +32,9 @@ pub enum Error {
     /// The run was given up.
     #[error(transparent)]
     Run(ranvier_epoch::Error),
+    /// A machine that had taken part has repaired the run, and has to join it as a new one. Only under MPI does the user see this.
+    #[error("the missing state has been computed again, so give the same command once more")]
+    BeginAnew,
     /// An MPI job cannot replace what it has lost.
     #[error("{0}; that ends an MPI job, and the same command resumes")]
     Job(String),

@@ -194,6 +194,7 @@ impl CheckedLaunch {
                     Err(Error::Run(shared @ ranvier_epoch::Error::SharedAddress { .. })) => shared,
                     // It counts them as it opens the store again. Ranks under MPI cannot be started a second time.
                     Err(Error::Run(ranvier_epoch::Error::Uncounted { .. })) if settings.carrier == Carrier::Tcp => continue,
+                    Err(Error::BeginAnew) if settings.carrier == Carrier::Tcp => continue,
                     outcome => return outcome,
                 },
                 error = absence.error(settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),

@@ -48,7 +48,11 @@ impl Store {
             return Err(self.lost_end(log.run(), &folder));
         }
         let Some(key) = missing else { return Ok(()) };
-        if self.has_grown_since(log).await? { Ok(()) } else { Err(StoreError::LacksState(key)) }
+        // Another launch may have added to the log, but only a commit or a repair gives it another state.
+        let mut latest = log.clone();
+        self.refresh(&mut latest).await?;
+        self.read_listed_records(&mut latest).await?;
+        if latest.state() == log.state() { Err(StoreError::LacksState(key)) } else { Ok(()) }
     }
 
     /// Checks that no parts belong to an epoch that `log` lacks, unless that has been given up. The run may be live.

@@ -5,7 +5,26 @@ use ranvier_epoch::Event;
 use ranvier_store::{Store, StoreError};
 
 use super::{LOOK_EVERY, aside};
+use crate::results::at_work;
 use crate::{Error, repair};
+
+/// Passes on the `error` of a machine that has taken part, unless the last state is missing. Not every machine looks for that as it
+/// opens the store, and the log may move on from its copies after the look.
+pub(super) async fn after_opening(
+    store: &Store,
+    error: ranvier_epoch::Error,
+) -> Result<ranvier_epoch::Error, Error> {
+    match &error {
+        ranvier_epoch::Error::Store(StoreError::LacksState(_)) => Ok(error),
+        ranvier_epoch::Error::Store(StoreError::DamagedPart { .. })
+            if let Ok(log) = store.existing_summary().await
+                && let Ok(Some(key)) = store.missing_state(&log).await =>
+        {
+            Ok(StoreError::LacksState(key).into())
+        }
+        _ => Err(error.into()),
+    }
+}
 
 /// Repairs the current run, which lacks the part `key` of its last state. Another launch may be quicker.
 ///
@@ -26,7 +45,7 @@ pub(super) async fn compute_last_state(
         "{store} lacks its state at {} ms, as a copy of a live run does, so this machine first computes that again",
         log.header().time_grid().ms(log.committed())
     )));
-    let store = patient.of_run(log.run()).tied_to(&log).await?;
+    let (run, store) = (log.run(), patient.of_run(log.run()).tied_to(&log).await?);
     aside(async move || {
         let own = async { repair(&store, &store.verify().await?, drop).await };
         let of_another = async {
@@ -35,10 +54,14 @@ pub(super) async fn compute_last_state(
             }
             Ok(())
         };
-        tokio::select! {
-            repaired = own => repaired,
-            repaired = of_another => repaired,
-        }
+        let work = async {
+            tokio::select! {
+                repaired = own => repaired,
+                repaired = of_another => repaired,
+            }
+        };
+        // This takes down the mark of a repair that is dropped.
+        at_work(&store, run, work).await
     })
     .await
 }

@@ -20,7 +20,7 @@ use ranvier_request::Recomputation;
 use ranvier_store::{RunId, Store, StoreError};
 use tokio::runtime::Handle;
 
-use self::last_state::compute_last_state;
+use self::last_state::{after_opening, compute_last_state};
 use self::new_run::NewRun;
 use self::way::{Way, random};
 use super::keep::missed_states;
@@ -82,7 +82,8 @@ pub(super) async fn take_part(
         .await
         {
             Err(need) if !has_opened.get() => need,
-            outcome => break outcome?,
+            Err(error) => after_opening(store, error).await?,
+            Ok(outcome) => break outcome,
         };
         let work = async {
             match need {
@@ -99,7 +100,8 @@ pub(super) async fn take_part(
                     Ok(())
                 }
                 ranvier_epoch::Error::Store(StoreError::LacksState(key)) => {
-                    compute_last_state(store, key, settings.controller.is_some(), events).await
+                    compute_last_state(store, key, settings.controller.is_some(), events).await?;
+                    if has_opened.get() { Err(Error::BeginAnew) } else { Ok(()) }
                 }
                 error => Err(error.into()),
             }
