@@ -99,6 +99,12 @@ impl<'a> Forecaster<'a> {
         self.lines[group].pieces(span.clone()).map(|piece| self.workload.work_s(&piece)).sum()
     }
 
+    /// What each further rank adds to the work of a `group`: about what a single neuron would cost it.
+    pub fn overhead_s(&self, group: usize) -> f64 {
+        let middle = self.lines[group].whole().end / 2;
+        self.work_s(group, &(middle..middle + 1))
+    }
+
     /// Where the longest beginning of a `span` ends that takes at most `room_s`.
     pub fn end_within(&self, group: usize, span: &Range<u32>, mut room_s: f64) -> u32 {
         let (line, mut end) = (&self.lines[group], span.start);

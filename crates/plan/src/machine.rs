@@ -73,6 +73,11 @@ impl Machine {
         f64::from(self.ranks * self.threads.max(1)) / f64::from(self.cores_used())
     }
 
+    /// How many of its ranks can run at the same time.
+    pub(crate) fn ranks_at_once(&self) -> u32 {
+        (self.cores / self.threads.max(1)).max(1).min(self.ranks)
+    }
+
     /// How many cores its ranks keep busy.
     pub fn cores_used(&self) -> u32 {
         (self.ranks * self.threads.max(1)).min(self.cores).max(1)

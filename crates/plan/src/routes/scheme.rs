@@ -15,6 +15,7 @@ use crate::{ExchangeMode, Machine, Options, Pattern, Rank};
 /// On more ranks than this, direct exchange could give one too many peers.
 const MOST_DIRECT_RANKS: usize = 40;
 /// The messages of a mesh grow with the square of its members, so more ranks of one machine than this use a hub.
+/// So do any that take turns on the cores, where each message is a waking.
 const MOST_MESHED_RANKS: u32 = 16;
 
 /// How spikes travel.
@@ -66,8 +67,9 @@ impl Scheme {
             }
             exchange => exchange == ExchangeMode::Direct,
         };
+        let are_meshed = !must_be_woken && working.iter().all(|it| it.ranks <= MOST_MESHED_RANKS);
         let pattern = match options.pattern {
-            Pattern::Auto if working.iter().all(|it| it.ranks <= MOST_MESHED_RANKS) => Pattern::Mesh,
+            Pattern::Auto if are_meshed => Pattern::Mesh,
             Pattern::Auto if working.len() == 1 => Pattern::Hub,
             chosen => chosen,
         };

@@ -7,9 +7,9 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 
 use super::bisection::shortest;
-use crate::Rank;
 use crate::forecast::{Bin, Forecaster};
 use crate::placement::{Segment, of_group};
+use crate::{Machine, Rank};
 
 /// A rank within this share of its quota neither gives nor takes, which keeps crumbs from being moved.
 const SLACK: f64 = 0.02;
@@ -21,6 +21,10 @@ const SLIVER: f64 = 0.25;
 const CAUTION: f64 = 0.08;
 /// A bin is cut afresh when it has this many times as many segments as a fresh cut would give it.
 const MOST_FRAGMENTATION: usize = 3;
+
+/// Which ranks of a machine take part in a cut, counted from its first.
+type RankChoice = fn(&Machine) -> Range<Rank>;
+const ALL_RANKS: RankChoice = |machine| 0..machine.ranks;
 
 /// A rank's part of a bin.
 #[derive(Clone)]
@@ -37,13 +41,24 @@ pub(crate) struct Cutter<'a>(pub &'a Forecaster<'a>);
 impl Cutter<'_> {
     /// Moves few of the segments that are `held` now, and none to make a step shorter than `enough_s`.
     pub fn refine(&self, bin: &Bin, held: &[Segment], enough_s: f64) -> Vec<Segment> {
+        self.refine_among(bin, ALL_RANKS, held, enough_s)
+    }
+
+    /// The same among the `chosen` ranks.
+    pub fn refine_among(
+        &self,
+        bin: &Bin,
+        chosen: RankChoice,
+        held: &[Segment],
+        enough_s: f64,
+    ) -> Vec<Segment> {
         if bin.groups.iter().any(|&group| self.0.lines[group].is_interleaved) {
-            return self.cut_afresh(bin, held);
+            return self.cut_afresh_among(bin, chosen, held);
         }
-        let segments = self.cut(bin, &bin.groups, held, enough_s);
-        let ranks: usize = bin.machines.iter().map(|&machine| self.0.ranks[machine].len()).sum();
+        let segments = self.cut(bin, chosen, &bin.groups, held, enough_s);
+        let ranks: usize = bin.machines.iter().map(|&machine| chosen(&self.0.machines[machine]).len()).sum();
         if segments.len() > MOST_FRAGMENTATION * (ranks + bin.groups.len()) {
-            self.cut_afresh(bin, held)
+            self.cut_afresh_among(bin, chosen, held)
         } else {
             segments
         }
@@ -51,23 +66,35 @@ impl Cutter<'_> {
 
     /// Gives each rank one stretch of the lines. The groups stay in the order of their owners, so that borders only shift.
     pub fn cut_afresh(&self, bin: &Bin, held: &[Segment]) -> Vec<Segment> {
+        self.cut_afresh_among(bin, ALL_RANKS, held)
+    }
+
+    fn cut_afresh_among(&self, bin: &Bin, chosen: RankChoice, held: &[Segment]) -> Vec<Segment> {
         let middle_owner = |group: usize| {
             let own = of_group(held, group);
             own.get(own.len() / 2).map(|segment| segment.rank)
         };
         let mut groups = bin.groups.clone();
         groups.sort_by_key(|&group| (middle_owner(group), group));
-        self.cut(bin, &groups, &[], 0.0)
+        self.cut(bin, chosen, &groups, &[], 0.0)
     }
 
     /// Finds the shortest step from `enough_s` on in which the ranks can do all the work.
-    fn cut(&self, bin: &Bin, groups: &[usize], held: &[Segment], enough_s: f64) -> Vec<Segment> {
+    fn cut(
+        &self,
+        bin: &Bin,
+        chosen: RankChoice,
+        groups: &[usize],
+        held: &[Segment],
+        enough_s: f64,
+    ) -> Vec<Segment> {
         // With fewer neurons than ranks, each machine still gets some.
         let neurons: usize = groups.iter().map(|&group| self.0.lines[group].whole().len()).sum();
         let most_ranks = (neurons / bin.machines.len()).max(1);
         let caution = if self.0.costs.corrections.is_empty() { 0.0 } else { CAUTION };
         let shares = bin.machines.iter().flat_map(|&machine| {
-            let ranks = self.0.ranks[machine].clone();
+            let (first, own) = (self.0.ranks[machine].start, chosen(&self.0.machines[machine]));
+            let ranks = first + own.start..first + own.end;
             let margin = self.0.machines[machine].speed.min(1.0).powf(caution);
             let power = margin * self.0.power(machine) / ranks.len() as f64;
             ranks.take(most_ranks).map(move |rank| RankLoad {

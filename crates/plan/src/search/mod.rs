@@ -1,6 +1,7 @@
 //! Finds a quick layout that is close to the present one.
 
 mod bisection;
+mod crowding;
 mod cutting;
 mod filling;
 mod packing;
@@ -9,6 +10,7 @@ mod rooms;
 use std::collections::BTreeSet;
 
 pub(crate) use self::bisection::shortest;
+use self::crowding::Crowding;
 pub(crate) use self::cutting::Cutter;
 use self::filling::Filler;
 use self::packing::Packer;
@@ -115,11 +117,19 @@ impl Search<'_> {
         let present = present
             .filter(|_| is_allowed)
             .map(|layout| (layout.working_machine_count(forecaster.machines), layout));
-        let others = self.shortlist(least_machines).into_iter().flat_map(|bins| {
+        let packer = || Packer::new(forecaster, self.held);
+        let others = self.shortlist(&packer(), least_machines).into_iter().flat_map(|bins| {
             let machines = machine_count(&bins);
             self.layouts(&bins).into_iter().map(move |layout| (machines, layout))
         });
-        let layouts = present.filter(|&(machines, _)| machines >= least_machines).into_iter().chain(others);
+        let crowded = Crowding::least_overhead_s(forecaster).into_iter().flat_map(|overhead_s| {
+            self.shortlist(&packer().with_surplus_at(overhead_s), least_machines).into_iter().map(|bins| {
+                let segments = Crowding::new(forecaster, self.held).segments(&bins);
+                (machine_count(&bins), Layout::new(forecaster.groups.to_vec(), segments))
+            })
+        });
+        let present = present.filter(|&(machines, _)| machines >= least_machines);
+        let layouts = present.into_iter().chain(others).chain(crowded);
         let scored = layouts.map(|(machines, layout)| (self.score_of(&layout), layout, machines));
         let scored = Vec::from_iter(scored);
         let best = scored.iter().map(|it| it.0).fold(f64::INFINITY, f64::min);
@@ -133,9 +143,8 @@ impl Search<'_> {
     }
 
     /// The best ways of packing, if the machines of each bin were perfectly even.
-    fn shortlist(&self, least_machines: usize) -> Vec<Vec<Bin>> {
+    fn shortlist(&self, packer: &Packer, least_machines: usize) -> Vec<Vec<Bin>> {
         let forecaster = self.forecaster;
-        let packer = Packer::new(forecaster, self.held);
         let score = |bins: &[Bin]| {
             let mut machines_s = vec![0.0; forecaster.machines.len()];
             for bin in bins {

@@ -28,6 +28,8 @@ pub(super) struct Packer<'a> {
     groups: Vec<Totals>,
     /// For each group, the machines that have some of it now and how much work that is, the most first.
     homes: Vec<Vec<(usize, f64)>>,
+    /// If set, each rank beyond those that can run at once adds this to the work, whatever groups its bin has.
+    surplus_rank_s: Option<f64>,
 }
 
 /// All that the time of a bin depends on. The totals of its machines and of its groups add up.
@@ -38,8 +40,10 @@ struct Totals {
     power: f64,
     extra_latency_s: f64,
     work_s: f64,
-    /// What each further rank adds to the work: about what a single neuron would cost it.
+    /// What each further rank adds to the work.
     overhead_s: f64,
+    /// What the ranks add that are not counted in `ranks`.
+    surplus_s: f64,
     lookahead: Step,
 }
 
@@ -54,15 +58,11 @@ struct OpenBin {
 impl<'a> Packer<'a> {
     /// `held` is what the ranks own now.
     pub fn new(forecaster: &'a Forecaster<'a>, held: &[Segment]) -> Self {
-        let group = |group: usize| {
-            let whole = forecaster.lines[group].whole();
-            let middle = whole.end / 2;
-            Totals {
-                work_s: forecaster.work_s(group, &whole),
-                overhead_s: forecaster.work_s(group, &(middle..middle + 1)),
-                lookahead: forecaster.lookaheads.inside[group],
-                ..Totals::NONE
-            }
+        let group = |group: usize| Totals {
+            work_s: forecaster.work_s(group, &forecaster.lines[group].whole()),
+            overhead_s: forecaster.overhead_s(group),
+            lookahead: forecaster.lookaheads.inside[group],
+            ..Totals::NONE
         };
         let groups: Vec<_> = (0..forecaster.groups.len()).map(group).collect();
 
@@ -75,7 +75,12 @@ impl<'a> Packer<'a> {
             }
         }
         homes.iter_mut().for_each(|homes| homes.sort_by(|a, b| b.1.total_cmp(&a.1)));
-        Self { forecaster, groups, homes }
+        Self { forecaster, groups, homes, surplus_rank_s: None }
+    }
+
+    /// The same if each [surplus rank](super::crowding) is going to get a group to which it adds `overhead_s`.
+    pub fn with_surplus_at(self, overhead_s: f64) -> Self {
+        Self { surplus_rank_s: Some(overhead_s), ..self }
     }
 
     /// How long the machines of `bin` compute, if they share its work evenly.
@@ -278,9 +283,11 @@ impl<'a> Packer<'a> {
 
     fn machine(&self, machine: usize) -> Totals {
         let (power, it) = (self.forecaster.power(machine), &self.forecaster.machines[machine]);
+        let ranks = if self.surplus_rank_s.is_some() { it.ranks_at_once() } else { it.ranks };
         Totals {
             machines: 1,
-            ranks: it.ranks as usize,
+            ranks: ranks as usize,
+            surplus_s: self.surplus_rank_s.unwrap_or(0.0) * f64::from(it.ranks - ranks),
             power,
             extra_latency_s: it.extra_latency_s,
             ..Totals::NONE
@@ -323,11 +330,12 @@ impl Totals {
         extra_latency_s: 0.0,
         work_s: 0.0,
         overhead_s: 0.0,
+        surplus_s: 0.0,
         lookahead: Step::MAX,
     };
 
     fn computing_s(&self) -> f64 {
-        (self.work_s + self.overhead_s * self.ranks.saturating_sub(1) as f64) / self.power
+        (self.work_s + self.surplus_s + self.overhead_s * self.ranks.saturating_sub(1) as f64) / self.power
     }
 }
 
@@ -345,6 +353,7 @@ impl Add for Totals {
             // Ranks go to groups in proportion to their work.
             overhead_s: (self.overhead_s * self.work_s + other.overhead_s * other.work_s)
                 / work_s.max(f64::MIN_POSITIVE),
+            surplus_s: self.surplus_s + other.surplus_s,
             lookahead: self.lookahead.min(other.lookahead),
         }
     }

@@ -4,6 +4,7 @@ mod any_machines;
 mod balancing;
 mod choices;
 mod coupling;
+mod crowding;
 mod delays;
 mod estimates;
 mod fixtures;
