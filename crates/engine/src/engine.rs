@@ -104,6 +104,9 @@ pub trait Engine: Any + Send {
     /// Says whether there was any. Call it while waiting for spikes.
     fn prepare(&mut self) -> bool;
 
+    /// Changes [`Config::cores_stay_awake`], until the next restart.
+    fn set_cores_stay_awake(&mut self, stay_awake: bool);
+
     /// Lets its threads go on through a `step`, also between calls, so that they need not meet at the end of each
     /// [`advance`](Self::advance). It must have received all spikes for that. Until it has been advanced that far,
     /// it may only be given spikes, be advanced, and have its payloads taken.

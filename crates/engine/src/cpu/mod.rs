@@ -261,7 +261,7 @@ impl Engine for CpuEngine {
             assert_eq!(step, self.step, "a state is good for one step only");
             self.check_loaded()?;
         }
-        self.scheduler.cores_stay_awake.store(config.cores_stay_awake, Relaxed);
+        self.set_cores_stay_awake(config.cores_stay_awake);
         let is_same =
             seeds == self.builder.seeds && (Arc::ptr_eq(&network, &self.network) || network == self.network);
         let keeps_blocks = is_same || self.builder.suits([&self.network, &network], seeds);
@@ -356,6 +356,10 @@ impl Engine for CpuEngine {
 
     fn prepare(&mut self) -> bool {
         self.scheduler.prepare(&mut self.own_worker)
+    }
+
+    fn set_cores_stay_awake(&mut self, stay_awake: bool) {
+        self.scheduler.cores_stay_awake.store(stay_awake, Relaxed);
     }
 
     fn allow(&mut self, step: Step) {

@@ -76,7 +76,8 @@ impl Drop for AwakeCores {
     }
 }
 
-fn allowed_cores() -> Vec<usize> {
+/// Those of the calling thread, ascending.
+pub fn allowed_cores() -> Vec<usize> {
     let mask = sched_getaffinity(THIS_THREAD).unwrap_or_default();
     (0..CpuSet::count()).filter(|&core| mask.is_set(core) == Ok(true)).collect()
 }

@@ -6,6 +6,7 @@ pub mod awake;
 mod identity;
 pub mod knock;
 pub mod load;
+pub mod other_programs;
 mod program;
 mod scheduling;
 mod system;

@@ -7,6 +7,7 @@ mod context;
 mod epochs;
 mod fabric;
 mod handover;
+mod keeping_awake;
 mod lock;
 mod outbox;
 mod progress;

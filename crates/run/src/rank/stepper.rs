@@ -11,12 +11,12 @@ use ranvier_model::{Payload, Spike, Step, VALUE_STEPS_AHEAD};
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
+use super::keeping_awake::KeepingAwake;
 use super::lock::lock;
 use super::progress::LinkDriver;
 use super::steered::is_recorded;
 use super::watchdog::LONGEST_WAIT;
 use crate::control::{Message, Phase};
-use crate::host::awake::AwakeCores;
 use crate::resources::piece_bytes;
 
 /// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
@@ -59,7 +59,7 @@ pub struct Stepper<'a> {
     /// Whether it sends or receives the values of coupled neurons.
     carries_values: bool,
     gives_way: bool,
-    awake_cores: Option<AwakeCores>,
+    awake_cores: Option<KeepingAwake>,
     received: Vec<Spike>,
     /// Working space for the payloads of the spikes that it sends or receives.
     payloads: Vec<Payload>,
@@ -74,7 +74,7 @@ impl<'a> Stepper<'a> {
         role: Role,
     ) -> Self {
         let start = computation.engine.step();
-        let awake_cores = computation.config.cores_stay_awake.then(AwakeCores::start);
+        let awake_cores = computation.config.cores_stay_awake.then(KeepingAwake::start);
         Self {
             context,
             computation,
@@ -250,7 +250,9 @@ impl<'a> Stepper<'a> {
     /// Takes the steps through `until`, and publishes their spikes. Gives the size of those.
     fn take_batch(&mut self, until: Step) -> Result<usize, Interruption> {
         let step = self.step();
-        self.awake_cores.iter().for_each(AwakeCores::renew);
+        if let Some(awake_cores) = &mut self.awake_cores {
+            awake_cores.renew(&mut *self.computation.engine, self.computation.stopwatch.now());
+        }
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
         let Computation {
             engine,
