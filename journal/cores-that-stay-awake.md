@@ -43,6 +43,7 @@ A spinner is pinned to its core, and counts as no load.
 | the machine has one rank, with a thread for every core that it may use | under a cgroup's quota, spinning would use up the quota. A user who gives fewer `--threads` has other plans for the rest |
 | there are several machines, and not all on loopback | machines that share a host would only be in each other's way |
 | the rank has taken a step in the last 0.1 to 0.2 s | a run that waits for its store, its script or a lost machine uses no processor time |
+| other programs have used at most a quarter of the cores in the last 0.25 s | [the spinners would take their time](#what-it-costs-other-programs-and-under-a-quota) |
 
 The price is that a working machine's cores are always busy, as they are under MPI's polling. That matters where processor time is billed.
 
@@ -82,6 +83,33 @@ It had withheld 2 to 3% since the machine started, so the short round trip was w
 | microcircuit | 3.56, 1.13, 0.86 | 3.32, 0.99, 0.89 |
 | learning (seed 711703) | 3.24, 1.62, 1.63 | 2.84, 1.50, 1.59 |
 | 24 regions (seed 149076) | 1.44, 0.81, 0.81 | 1.92, 0.76, 0.80 |
+
+## What it costs other programs, and under a quota
+
+**The spinners took 40% of another user's processor time.** The idle class gives way only within its cgroup, or within its session where the kernel groups by sessions. Between those, a core is shared evenly.
+Three test hosts of 2 cores each ran a quarter of `halvard-small` with played-back delays, in builds that force the spinners on or off. The other program was busy loops on the same 6 cores, for 2 s, in three runs.
+
+| cores that the other program got | no spinners | spinners | spinners that pause |
+|---|--:|--:|--:|
+| 1 loop, in either session | 0.99 to 1.00 | 0.94 to 1.00 | |
+| 2 loops, in another session | | | 1.87 to 1.95 |
+| 6 loops, in the run's session | 4.8 to 5.1 | 3.6 to 4.9 | |
+| 6 loops, in another session | 5.05 to 5.16 | **3.05 to 3.41** | 4.3 to 4.8, and **4.8 to 5.0** over 8 s |
+
+So four times a second a rank reads how much of its cores' time has gone to programs other than itself and its machine's process (`host/other_programs.rs`). Above a quarter, the spinners pause, and the engine's threads leave their fixed cores.
+It takes about half a second to notice. A smaller program is not noticed: on the few cores that it uses it outweighs the run, whose weight is spread over all. The threshold is not lower because a tunnel or a file system's client works for the run, and counts as another program.
+A spinner cannot judge by its own waits for the core, since the run's threads cause those too. The test is `others_are_busy_if_they_take_over_a_quarter_of_what_the_own_cores_have_had`. No test in CI runs the spinners beside another program, since that would rest on the host's load.
+
+**Under a quota, spinners would be worse still, and the rule above keeps them off.** Each test host had a cgroup of its own.
+
+| s a biological second, with a quota for a host of 2 cores of | no spinners | forced spinners | periods in which those were throttled |
+|---|--:|--:|--:|
+| 1 core | 12.5, 16.3, 18.4 | 89.8, 71.9, 25.9 | 60 to 90% |
+| 1.5 cores | 19.8, 21.4, 20.1 | 15.2, 17.8, 17.5 | 8 to 25% |
+| 2 cores | 17.5, 17.3, 20.2 | 15.3, 14.7, 21.6 | none |
+
+A build that only takes the host for busy, and has all other conditions, took 12.1 s under the quota of 1 core, and was throttled in 1 period of 46.
+One case is not seen: a quota that would cover all of the run's cores, and that it shares with programs on other cores.
 
 ## What we had got wrong
 
