@@ -41,7 +41,8 @@ With a delay of 0, a step of that model took 820 to 920 µs on four ranks, and 6
 
 | what | for coupled neurons |
 |---|---|
-| kept spikes, keepers, heirs that catch up, a stop that waits for a recovery, paging for a stop, a leader that steps down | Not used. One rule, `keeps_work_after_a_loss`, decides all of them, and MPI falls under it too |
+| kept spikes, keepers, heirs that catch up | Not used. One rule, `keeps_work_after_a_loss`, decides all of them, and MPI falls under it too |
+| a stop after a loss, paging for a stop, a leader that steps down | As in any run, but [the steps are taken again](bugs/a-stop-of-coupled-neurons-dropped-its-steps-after-a-loss.md) |
 | resuming, stages, forks, handovers | Unchanged, since the values in flight are state of their source |
 | repair, `restore`, and a script that is run again | Unchanged, since they compute the whole network. Its digests cover spikes and samples as before |
 | a replay of some neurons, `verify --sample`, and a state that is computed in lots | `Focus` adds each population whose variables are read, in every step or at a spike |

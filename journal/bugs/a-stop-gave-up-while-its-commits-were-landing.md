@@ -14,6 +14,6 @@ A flag in the heartbeat would stay set for ever in the last one that got through
 
 **Tests.** `a_stop_waits_for_the_commits_of_windows_that_are_saved_already` and `a_stop_waits_for_one_large_part_on_a_narrow_link_but_not_for_ever` in `crates/epoch/tests/simulation/slow_stops.rs`.
 
-**Cost.** If large writes hang while small ones work, a stop gives up later: by 4 s for each MB that is on its way.
+**Cost.** If large writes hang while small ones work, a stop gives up later: by 4 s for each MB that is on its way. [Test parts now take the place of the heartbeats](a-slowdown-lengthened-the-timeouts-that-are-promised.md) in that.
 
 **Still open.** A small part that the store holds for over 25 s. That is just how a write that hangs looks, and a stop is promised to give up on those. `test_a_stop_waits_for_a_slow_part` in `tests/known_issues/test_services.py` shows it.

@@ -15,4 +15,4 @@ Warning when the machine decides to leave would be too early: a follower may be 
 
 **Tests.** `a_stop_in_a_run_that_has_slowed_down_outlasts_a_loss` and `every_machine_whose_stop_drops_steps_says_so` in `crates/epoch/tests/simulation/slow_stops.rs`.
 
-**Cost.** At a slowdown of 8 or 16, a hopeless stop gives up after 48 or 96 s.
+**Cost.** At a slowdown of 8 or 16, a hopeless stop gave up after 48 or 96 s. [The slowdown now ends at 8](a-slowdown-lengthened-the-timeouts-that-are-promised.md).

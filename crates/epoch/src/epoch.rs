@@ -66,6 +66,9 @@ pub struct EpochMetadata {
     /// Set if the survivors of the epoch before may keep their work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Recovery>,
+    /// The step that the survivors of a loss had reached, if they cannot keep their work and have to take those steps again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats_through: Option<Step>,
     /// What the [carried](Epoch::carried) output has cost, each part with the id of its machine.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub carried_costs: Vec<(u64, Timing)>,
@@ -234,9 +237,10 @@ impl Epoch {
         self.metadata.longest_until.unwrap_or(self.until)
     }
 
-    /// About the step that the run had reached when it began. That is beyond its start in a recovery.
+    /// About the step that the run had reached when it began. That is beyond its start after a loss.
     pub fn reached(&self) -> Step {
-        self.metadata.recovery.as_ref().map_or(self.start, |recovery| recovery.reached)
+        let repeated = self.metadata.repeats_through.unwrap_or(0);
+        self.metadata.recovery.as_ref().map_or(self.start.max(repeated), |recovery| recovery.reached)
     }
 
     /// Whether its machines cannot hold the model, and only save it for a stop.

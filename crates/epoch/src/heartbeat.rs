@@ -135,9 +135,6 @@ pub(crate) struct Heartbeat {
     /// Since its launch.
     #[serde(default)]
     pub parts_written: u64,
-    /// How many seconds after its launch a large part was last seen on a long way to the store.
-    #[serde(default)]
-    pub long_upload_at: u64,
     #[serde(default)]
     pub last_write: LastWrite,
     pub saved: Vec<Saved>,
@@ -267,7 +264,6 @@ impl Heartbeat {
             closing_progress: None,
             added_patience: Duration::ZERO,
             parts_written: 0,
-            long_upload_at: 0,
             last_write: LastWrite::default(),
             saved: Vec::new(),
             saved_so_far: None,
@@ -318,11 +314,6 @@ impl Heartbeat {
     /// For a store that has no room for those, with the output that they enclose. It says that the machine waits, and `why`.
     pub fn without_shares(self, why: String) -> Self {
         Self { saved: Vec::new(), saved_so_far: None, finds_no_room: true, store_trouble: Some(why), ..self }
-    }
-
-    /// A number that grows while its parts are getting into the store.
-    pub fn saving_progress(&self) -> u64 {
-        self.parts_written + self.long_upload_at
     }
 
     pub fn enter(&mut self, epoch: u64) {

@@ -5,8 +5,12 @@ use std::time::Duration;
 /// The least time between two reads, or two writes, of the same thing.
 pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(20);
 
-/// An overloaded run stretches its intervals by a power of two, up to this one. By default that gives a hint every 4 s.
-pub(crate) const MOST_SLOWDOWN: u32 = 16;
+/// An overloaded run stretches its intervals by a power of two, up to this one. By default that gives a hint every 2 s.
+pub(crate) const MOST_SLOWDOWN: u32 = 8;
+
+/// While either end of a link is behind, it takes so many times as long until the peer counts as lost, and no longer however far the
+/// run has slowed down. Each link that goes down costs heartbeats, and those would put the leader even further behind.
+pub(crate) const PATIENCE_WHILE_BEHIND: u32 = 4;
 
 /// How long a machine may be silent before the run goes on without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +52,7 @@ pub(crate) struct Intervals {
     pub hint: Duration,
     /// The silences after which a machine counts as lost.
     pub timeouts: Timeouts,
-    /// By this factor the hints and the direct timeout have been [stretched](Self::slowed_by).
+    /// By this factor the hints have been [stretched](Self::slowed_by).
     pub slowdown: u32,
 }
 
@@ -64,8 +68,19 @@ impl Intervals {
 
     /// The same for a run whose leader cannot keep up with the usual hints.
     pub fn slowed_by(self, slowdown: u32) -> Self {
-        let timeouts = Timeouts { direct: slowdown * self.timeouts.direct, ..self.timeouts };
-        Self { hint: slowdown * self.hint, timeouts, slowdown, ..self }
+        let mut slowed = Self { hint: slowdown * self.hint, slowdown, ..self };
+        slowed.timeouts.direct *= slowed.stretch_of_timeout();
+        slowed
+    }
+
+    /// The direct timeout without any slowdown.
+    pub fn usual_direct_timeout(&self) -> Duration {
+        self.timeouts.direct / self.stretch_of_timeout()
+    }
+
+    /// By this factor the slowdown has stretched the direct timeout.
+    pub fn stretch_of_timeout(&self) -> u32 {
+        self.slowdown.min(PATIENCE_WHILE_BEHIND)
     }
 
     /// The most between two heartbeats of a machine whose hints show that it lives. In a large run that leaves half

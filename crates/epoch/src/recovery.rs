@@ -18,7 +18,12 @@ impl Settings {
     /// Under MPI a lost rank ends the job. A coupled neuron does not follow from its last saved state and the spikes since. It would
     /// also take its sources' values of every step, which are too many to keep: see `journal/values-between-ranks.md`.
     pub fn keeps_work_after_a_loss(&self, network: &Network) -> bool {
-        self.carrier != Carrier::Mpi && !network.is_coupled()
+        self.outlives_a_loss() && !network.is_coupled()
+    }
+
+    /// Whether the survivors of a loss go on. A stop then commits the steps that they had taken, even if they have to repeat them.
+    pub fn outlives_a_loss(&self) -> bool {
+        self.carrier != Carrier::Mpi
     }
 }
 

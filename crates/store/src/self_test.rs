@@ -107,6 +107,11 @@ impl Store {
         ends.and(middle).and(own).and(written)
     }
 
+    /// Writes a small object in each of the folders for the latest epoch's parts, and deletes it.
+    pub async fn write_test_parts(&self, log: &LogSummary) -> Result<()> {
+        self.write_among_parts(log, TEST_BYTES.len()).await
+    }
+
     async fn write_and_read_back(&self) -> Result<()> {
         // The writer's own name is that of its probe, which may be under way.
         let key = format!("{PROBES}/{:016x}", !self.writer);

@@ -28,7 +28,7 @@ use self::link::HintLink;
 pub(crate) use self::own_load::OwnLoad;
 use self::peer::{HeartbeatReading, Knock, WatchedMachine};
 use crate::heartbeat::Heartbeat;
-use crate::intervals::{Intervals, SHORTEST_POLL};
+use crate::intervals::{Intervals, PATIENCE_WHILE_BEHIND, SHORTEST_POLL};
 use crate::{Hint, Process, Timeouts};
 
 /// Timeouts double at most this often. By default both then reach 64 s.
@@ -37,10 +37,6 @@ const MOST_STORE_DOUBLINGS: u32 = 3;
 /// If more epochs than this are lost to machines that were only late, all machines get more time. Among hundreds, it
 /// would take too long until each has had its own turn.
 const FALSE_ALARMS_BY_CHANCE: u32 = 2;
-
-/// While either end of a link is behind, it takes so many times as long until the link counts as down, or the peer as lost. Each
-/// link that goes down costs heartbeats, and those would put the leader even further behind.
-const PATIENCE_WHILE_BEHIND: u32 = 4;
 
 /// A silence on a link counts up to this fraction of the timeout past the last read of the machine's heartbeat.
 const LOOK_DIVISOR: u32 = 4;
@@ -296,9 +292,10 @@ impl FailureDetector {
         }
     }
 
+    /// The factor by which a `peer` gets more time than the intervals say.
     fn patience_with(&self, peer: &WatchedMachine) -> u32 {
         let is_behind = self.is_behind() || peer.heartbeat().is_some_and(|it| it.is_behind);
-        if is_behind { PATIENCE_WHILE_BEHIND } else { 1 }
+        if is_behind { PATIENCE_WHILE_BEHIND / self.intervals.stretch_of_timeout() } else { 1 }
     }
 
     /// The silence after which the link to this `peer` counts as down.
@@ -317,7 +314,8 @@ impl FailureDetector {
         // A refusal does not depend on how soon anybody is heard.
         let patience = if peer.knock == Knock::Refused { 1 } else { self.patience_with(peer) };
         Timeouts {
-            direct: factor(MOST_DIRECT_DOUBLINGS).max(patience) * direct,
+            direct: (factor(MOST_DIRECT_DOUBLINGS) / self.intervals.stretch_of_timeout()).max(patience)
+                * direct,
             store: factor(MOST_STORE_DOUBLINGS) * store,
         }
     }

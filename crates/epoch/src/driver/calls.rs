@@ -40,6 +40,8 @@ pub(super) enum CallKind {
     Reserve,
     /// A self-test of this machine's access to the store.
     SelfTest,
+    /// Writing small parts beside a large one that takes long.
+    Probe,
 }
 
 impl CallKind {
@@ -55,7 +57,7 @@ impl CallKind {
             Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint | Self::Reserve => {
                 (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
-            Self::SelfTest => (intervals.timeouts.store, intervals.timeouts.store),
+            Self::SelfTest | Self::Probe => (intervals.timeouts.store, intervals.timeouts.store),
             Self::Load | Self::Write(_) | Self::Gather | Self::Collect => {
                 (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
             }
@@ -282,8 +284,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         self.by_kind.get(&kind).filter(|call| call.failure.is_some()).map(|call| call.bytes)
     }
 
-    /// Whether a part has been on its way for a timeout or more, and is so large that it need not hang. No store tells how
-    /// far a write has come, so this goes by the slowest speed, and by the heartbeats that get through beside it.
+    /// Whether a part has been on its way for a timeout or more, and is so large that it need not hang.
     pub fn has_long_upload(&self, intervals: Intervals) -> bool {
         let uploads = self.running.iter().filter(|kind| kind.writes_parts());
         let is_long = |call: &PendingCall<T>| {
@@ -291,7 +292,6 @@ impl<'a, T> PendingStoreCalls<'a, T> {
                 && (intervals.timeouts.store..call.time_for_bytes()).contains(&call.started.elapsed())
         };
         uploads.map(|kind| &self.by_kind[kind]).any(is_long)
-            && !self.have_failed(Duration::ZERO, |kind| kind == CallKind::WriteHeartbeat)
     }
 
     /// Whether the store was full when some part was last tried.
@@ -305,7 +305,11 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let mut needed = self.by_kind.iter().filter(|(kind, _)| {
             !matches!(
                 kind,
-                CallKind::ReadHeartbeat(_) | CallKind::Collect | CallKind::Checkpoint | CallKind::Reserve
+                CallKind::ReadHeartbeat(_)
+                    | CallKind::Collect
+                    | CallKind::Checkpoint
+                    | CallKind::Reserve
+                    | CallKind::Probe
             )
         });
         needed.find_map(|(_, call)| match &call.failure {

@@ -314,6 +314,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 membership.saver.written(number, write);
                 known.heartbeat.parts_written += 1;
             }
+            Response::Probed => known.heartbeat.parts_written += 1,
             Response::Gathered(keys) => {
                 known.heartbeat.parts_written += keys.len() as u64;
                 leadership.gathered = keys;

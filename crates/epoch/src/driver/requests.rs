@@ -37,6 +37,8 @@ pub(super) struct Requests<'a> {
 
 /// The result of a call on the store.
 pub(super) enum Response {
+    /// Small parts have been written beside a large one.
+    Probed,
     /// The log may have grown.
     Logged,
     /// With the length that the store had no room for, if it has taken the heartbeat only without its shares.
@@ -80,8 +82,16 @@ impl<'a> Requests<'a> {
             let is_writing = calls.count_running(|kind| matches!(kind, CallKind::Write(_))) > 0;
             membership.saver.observe(heartbeat, is_writing, Instant::now());
         }
-        if calls.has_long_upload(known.intervals()) {
-            known.heartbeat.long_upload_at = known.launched.elapsed().as_secs();
+        // No store tells how far a write has come. So a large part counts as progress only while smaller ones get through beside it.
+        if calls.has_long_upload(known.intervals())
+            && calls.is_due(CallKind::Probe, known.intervals().timeouts.store / 2)
+        {
+            let log = known.log.summary.clone();
+            calls.start(CallKind::Probe, async move {
+                let written = store.write_test_parts(&log).await;
+                written.map_err(|error| BackendError::Transient(error.to_string()))?;
+                Ok(Response::Probed)
+            });
         }
         // They share the link, so each may take as long as all.
         let bytes = membership.saver.to_write().map(|(_, part)| part.bytes()).sum();

@@ -93,8 +93,8 @@ impl Closing {
         let heartbeats = epoch.workers().filter_map(|member| view.heartbeat(member.process.id));
         self.last_at_work.as_secs()
             + u64::from(view.committed)
-            + view.me.saving_progress()
-            + heartbeats.map(|it| it.saving_progress() + u64::from(replayed(it))).sum::<u64>()
+            + view.me.parts_written
+            + heartbeats.map(|it| it.parts_written + u64::from(replayed(it))).sum::<u64>()
     }
 
     /// Gives the reason for the next epoch, once this one has nothing more to commit.

@@ -66,6 +66,8 @@ pub(crate) enum Decision<'a> {
 pub(crate) enum Succession<'a> {
     /// Nothing.
     Rollback,
+    /// Nothing, but a stop owes the steps through this one, which the survivors had taken.
+    Repetition(Step),
     /// The survivors' part.
     Recovery(Recovery),
     /// All of it. The ranks stand at this `step`, and the machines with these ids have saved their output `so_far`.

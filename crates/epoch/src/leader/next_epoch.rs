@@ -9,10 +9,10 @@ use super::quarantine::Eligibility;
 use super::selection::MemberSelection;
 use super::view::LeaderView;
 use super::{Decision, Kept, Leader, PlanFor, Succession, plan_with_reserve};
-use crate::Settings;
 use crate::detector::Liveness;
 use crate::epoch::names;
 use crate::heartbeat::MachineRole;
+use crate::{Recovery, Settings};
 
 /// How long a new run waits for all of its machines: batch systems and people start them unevenly.
 const FIRST_GATHERING: Duration = Duration::from_secs(60);
@@ -92,7 +92,8 @@ impl Leader {
         }
         let kept =
             self.recovery(view, &selection.chosen).map(|it| Kept { reached: it.reached, is_paged: false });
-        let mut plan = plan_with_reserve(&mut selection, plan_for, kept);
+        let for_plan = kept.filter(|_| view.can_keep_work);
+        let mut plan = plan_with_reserve(&mut selection, plan_for, for_plan);
         let all = [&selection.chosen[..], &selection.reserve].concat();
         // The side that a partition left at work may be too small, and the other large enough by itself.
         let side = self
@@ -100,13 +101,13 @@ impl Leader {
             .other_side(&selection.chosen, &selection.reserve)
             .filter(|side| side.len() >= min_machines);
         if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
-            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, kept)
+            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side, for_plan)
         {
             (plan, selection.chosen) = (alone, side);
         }
         let others = self.quarantine.without_cuts(&selection.chosen, all);
         if let Some(others) = others.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
-            && let theirs @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&others, kept)
+            && let theirs @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&others, for_plan)
         {
             (plan, selection.chosen) = (theirs, others);
         }
@@ -132,8 +133,11 @@ impl Leader {
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
         match plan {
             Ok(plan) => {
-                let succession =
-                    self.recovery(view, &selection.chosen).map_or(Succession::Rollback, Succession::Recovery);
+                let succession = match self.recovery(view, &selection.chosen) {
+                    Some(recovery) if view.can_keep_work => Succession::Recovery(recovery),
+                    Some(Recovery { reached, .. }) => Succession::Repetition(reached),
+                    None => Succession::Rollback,
+                };
                 let reason = self.losses.complete(reason, view, &selection.chosen);
                 Decision::NewEpoch { members: selection.chosen, plan, reason, succession }
             }

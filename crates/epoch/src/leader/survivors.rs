@@ -14,7 +14,7 @@ pub(crate) fn surviving_place(last: &Epoch, machine: &Heartbeat) -> Option<usize
     place.filter(|&place| last.members[place].restarts == machine.restarts)
 }
 
-/// `None` if none of these `members` can keep any work. `schedule` is the last that this leader has made. The result has
+/// `None` if none of these `members` has any work to keep or to repeat. `schedule` is the last that this leader has made. The result has
 /// no copies yet, since those depend on the plan.
 pub(super) fn recovery(
     view: &LeaderView,
@@ -30,11 +30,11 @@ pub(super) fn recovery(
     let has_worked =
         |it: &&&Heartbeat| surviving_place(last, it).is_some_and(|at| !last.members[at].stands_by);
     let survivors = || members.iter().filter(has_worked);
-    let has_kept_spikes = view.me.role != MachineRole::Standalone && view.can_keep_work;
+    let goes_on = view.me.role != MachineRole::Standalone && view.settings.outlives_a_loss();
     // Those who have just given all their neurons away still owe a stop those steps.
     let with_givers = last.while_handing_over(view.committed);
     let owes_steps = carried > view.committed && members.iter().any(|it| with_givers.involves(it.id()));
-    if !has_kept_spikes || !owes_steps && survivors().next().is_none() {
+    if !goes_on || !owes_steps && survivors().next().is_none() {
         return None;
     }
 

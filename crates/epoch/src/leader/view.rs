@@ -90,7 +90,9 @@ impl<'a> LeaderView<'a> {
     /// Whether a recovery could save steps that this `machine` has taken, or that were taken before its epoch. None can
     /// without the script that steers them.
     pub fn has_unsaved_steps(&self, machine: &Heartbeat) -> bool {
-        self.steps_taken(machine) > Some(self.committed) && !machine.has_lost_controller && self.can_keep_work
+        self.steps_taken(machine) > Some(self.committed)
+            && !machine.has_lost_controller
+            && self.settings.outlives_a_loss()
     }
 
     /// How far a `machine` has come, or the epochs before its own have. `None` unless it takes part.

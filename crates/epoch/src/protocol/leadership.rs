@@ -400,6 +400,7 @@ impl<'a> Leadership<'a> {
                 plan,
                 relieved,
                 recovery: None,
+                repeats_through: None,
                 has_short_jobs: self.has_short_jobs && until != OPEN_END,
                 carried_costs: Vec::new(),
                 dead_end: None,
@@ -411,7 +412,11 @@ impl<'a> Leadership<'a> {
             },
         };
         match (succession, &log.epoch) {
-            (Succession::Handover { .. }, Some(last)) => epoch.carry(last, log.committed, so_far),
+            (Succession::Handover { .. }, Some(last)) => {
+                epoch.metadata.repeats_through = last.metadata.repeats_through.filter(|&step| step > start);
+                epoch.carry(last, log.committed, so_far)
+            }
+            (Succession::Repetition(step), _) => epoch.metadata.repeats_through = Some(step.min(until)),
             (Succession::Recovery(recovery), Some(last)) => {
                 let earlier = log
                     .earlier_epoch
@@ -427,8 +432,10 @@ impl<'a> Leadership<'a> {
             }
             _ => {}
         }
+        let goes_on =
+            epoch.reached() > log.committed && (handover.is_some() || epoch.metadata.recovery.is_some());
         // The ranks cannot go back to end a window where they have not, whatever this machine was launched with.
-        if let Some(last) = log.epoch.as_ref().filter(|_| epoch.reached() > log.committed) {
+        if let Some(last) = log.epoch.as_ref().filter(|_| goes_on) {
             (epoch.window, epoch.keep) = (last.window, last.keep.clone());
         }
         NextRecord::Epoch(Box::new(epoch))

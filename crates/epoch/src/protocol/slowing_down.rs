@@ -1,8 +1,9 @@
 //! A leader that is short of CPU slows the protocol down until it has time for commits again.
 //!
 //! Hints, and the regular reads of heartbeats, come at a fixed rate. If they take all the time that a leader gets, it never
-//! comes to the news that leads to a commit. So it doubles their intervals, and the direct timeout with them, for as long as it
-//! is behind. Its heartbeat tells the followers. See `journal/a-thousand-machines.md`.
+//! comes to the news that leads to a commit. So it doubles their intervals for as long as it is behind, and the direct timeout
+//! with them up to what a leader that is behind gives in any case.
+//! Its heartbeat tells the followers. See `journal/a-thousand-machines.md`.
 
 use tokio::time::Instant;
 

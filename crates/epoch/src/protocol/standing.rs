@@ -47,7 +47,7 @@ impl Protocol<'_> {
         let marks = Marks {
             committed: known.log.committed,
             steps: all().filter_map(step_of).map(u64::from).sum(),
-            saving: all().map(Heartbeat::saving_progress).sum(),
+            saving: all().map(|it| it.parts_written).sum(),
             loaded_share: all().filter_map(|it| it.loaded_share).sum(),
         };
         let mut behind = Vec::from_iter(others());

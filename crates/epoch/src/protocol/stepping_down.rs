@@ -48,15 +48,15 @@ impl SteppingDown {
         self.predecessors > 0 || has_been_behind(known, 2 * TIMEOUTS_BEHIND)
     }
 
-    /// Says in this machine's heartbeat whether it is behind, and wants a successor. It does not ask if that would cost the
-    /// work since the last commit, or during a stop, which is nearly over anyway.
+    /// Says in this machine's heartbeat whether it is behind, and wants a successor. It does not ask under MPI, or
+    /// during a stop, which is nearly over anyway.
     pub fn publish(&self, known: &mut Knowledge) {
         let timeouts = TIMEOUTS_BEHIND * GROWTH.pow(self.predecessors.min(MOST_GROWTHS));
         let leads_many = known.leads() && known.is_large_run();
         let is_behind = leads_many && known.detector.is_behind();
         let cannot_keep_up = leads_many
             && has_been_behind(known, timeouts)
-            && known.can_keep_work
+            && known.settings.outlives_a_loss()
             && !known.view().is_stopping();
         let heartbeat = &mut known.heartbeat;
         known.news.is_unwritten |=
@@ -72,7 +72,10 @@ impl SteppingDown {
             .is_some_and(|it| it.cannot_keep_up && it.epoch == known.log.latest_epoch);
         let is_fit = known.view().takes_part(known.id())
             && !(self.has_stepped_down || known.heartbeat.leaving || known.heartbeat.cannot_use_store)
-            && known.detector.own_load.has_kept_up_for(TIMEOUTS_BEHIND * usual_timeout(known));
+            && known
+                .detector
+                .own_load
+                .has_kept_up_for(TIMEOUTS_BEHIND * known.intervals().usual_direct_timeout());
         (asks && is_fit).then(|| format!("{leader}, {CANNOT_KEEP_UP}"))
     }
 }
@@ -80,11 +83,5 @@ impl SteppingDown {
 /// Whether this machine has been behind for so many direct `timeouts`. It goes by the usual intervals, since a leader that keeps up
 /// only because the run has slowed down for it still wants a successor.
 fn has_been_behind(known: &Knowledge, timeouts: u32) -> bool {
-    known.detector.own_load.time_behind(1) >= Some(timeouts * usual_timeout(known))
-}
-
-/// The direct timeout without any slowdown.
-fn usual_timeout(known: &Knowledge) -> Duration {
-    let intervals = known.intervals();
-    intervals.timeouts.direct / intervals.slowdown
+    known.detector.own_load.time_behind(1) >= Some(timeouts * known.intervals().usual_direct_timeout())
 }

@@ -23,9 +23,10 @@ pub(super) fn grace(known: &Knowledge) -> Duration {
     known.settings.grace.max(TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.store)
 }
 
-/// How much longer than that it waits in a run that has slowed down, where the direct timeout may be the longer one.
+/// How much longer than that it waits in a run that has slowed down, where each call on the store can take seconds.
 fn added_by_slowdown(known: &Knowledge) -> Duration {
-    (TIMEOUTS_IN_A_GRACE * known.intervals().timeouts.direct).saturating_sub(grace(known))
+    let intervals = known.intervals();
+    (TIMEOUTS_IN_A_GRACE * intervals.slowdown * intervals.usual_direct_timeout()).saturating_sub(grace(known))
 }
 
 /// The steps that a machine's stop has to commit.

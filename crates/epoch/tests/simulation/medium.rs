@@ -422,8 +422,8 @@ async fn land(
                 disk.visible.insert(key.clone(), bytes.clone());
             }
         }
-        if matches!(write, Write::Put(_)) && !key.starts_with("probes/") && !key.starts_with(LOG_CHECKPOINTS)
-        {
+        let is_test = key.starts_with("probes/") || key.contains(&u32::MAX.to_string());
+        if matches!(write, Write::Put(_)) && !is_test && !key.starts_with(LOG_CHECKPOINTS) {
             disk.parts_landed.push(Instant::now());
         }
         disk.bug

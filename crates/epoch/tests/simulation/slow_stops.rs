@@ -7,7 +7,9 @@ use ranvier_epoch::{Settings, WindowLength};
 use tokio::time::sleep;
 
 use crate::large_runs::{slowdown, starve};
+use crate::lopsided::handicap;
 use crate::machines::{Fate, Machine};
+use crate::medium::Handicap;
 use crate::recovery::{CLUSTER, SECOND, running, settings};
 use crate::stops::Stop;
 use crate::stops_with_losses::{ENDLESS, at_work, in_one_window, leader};
@@ -44,6 +46,55 @@ fn a_stop_in_a_run_that_has_slowed_down_outlasts_a_loss() {
     }
 }
 
+/// Starves 16 machines until their run has slowed down as far as it can.
+async fn slow_down(world: &Rc<World>) {
+    let machines = running(world, &Settings { until: 100_000, ..settings(16) }).await;
+    for (machine, period_ms) in machines.iter().zip((800..).step_by(10)) {
+        starve(world, machine, Duration::from_millis(period_ms), 1000 * SECOND);
+    }
+    sleep(90 * SECOND).await;
+    assert!(slowdown(world).await >= Some(8), "the run has not slowed down");
+}
+
+/// The followers then read the store, and take turns, at their own slow pace.
+#[test]
+fn a_run_that_has_slowed_down_suspects_a_silent_leader_after_half_of_8_s() {
+    scenario(Physics { until: 100_000, ..CLUSTER }, async |world| {
+        slow_down(world).await;
+        leader(world).await.end(Fate::Vanished);
+        world.alive().iter().for_each(|it| _ = it.events.take());
+        let is_suspected = || world.alive().iter().any(|it| it.has_waited("for a sign of life"));
+        assert!(world.within(6 * SECOND, is_suspected).await);
+    });
+}
+
+/// A known issue. A stop that gave up after 25 s would fail the first test.
+#[test]
+#[should_panic(expected = "a panic at")]
+fn a_hopeless_stop_gives_up_in_time_in_a_run_that_has_slowed_down() {
+    scenario(Physics { until: 100_000, ..CLUSTER }, async |world| {
+        slow_down(world).await;
+        world.medium.disk().weather.is_away = true;
+        world.alive().iter().for_each(|it| _ = Stop::of(world, it));
+        assert!(world.within(32 * SECOND, || world.alive().is_empty()).await);
+    });
+}
+
+/// A known issue. Small parts get through, so nothing tells these writes from those on a narrow link.
+#[test]
+#[should_panic(expected = "a panic at")]
+fn a_stop_gives_up_in_time_if_only_large_writes_hang() {
+    scenario(ENDLESS, async |world| {
+        world.ballast_bytes.set(16_000_000 / world.experiment.network.neuron_count() as usize);
+        running(world, &Settings { window: WindowLength::fixed(100), ..in_one_window(1) }).await;
+        world.pass(300).await;
+        sleep(SECOND).await;
+        handicap(world, &world.machine(0), Handicap::LargestCall(100_000));
+        Stop::of(world, &world.machine(0));
+        assert!(world.within(29 * SECOND, || world.alive().is_empty()).await);
+    });
+}
+
 #[test]
 fn a_stop_waits_for_the_commits_of_windows_that_are_saved_already() {
     for machines in [1, 3, 16] {
@@ -70,7 +121,7 @@ fn a_stop_waits_for_one_large_part_on_a_narrow_link_but_not_for_ever() {
             if gets_stuck {
                 world.medium.disk().weather.stuck_uploads.extend(ids);
                 world.alive().iter().for_each(|it| _ = Stop::of(world, it));
-                assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
+                assert!(world.within(29 * SECOND, || world.alive().is_empty()).await);
             } else {
                 world.medium.disk().weather.narrow_links.extend(ids.map(|id| (id, 255_000)));
                 let began = world.now();

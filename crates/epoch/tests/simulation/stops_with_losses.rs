@@ -12,15 +12,19 @@ use ranvier_plan::{Options, Placement};
 use tokio::time::sleep;
 
 use crate::auditor::Promise;
+use crate::coupled::coupled_experiment;
 use crate::machines::{Fate, Machine};
+use crate::neurons::experiment;
 use crate::recovery::{CLUSTER, SECOND, next_epoch, settings};
 use crate::seeded::assert_no_breaches;
 use crate::stops::{Stop, was_under_way};
-use crate::world::{Aftermath, Physics, World, scenario, simulate};
+use crate::world::{Aftermath, Physics, World, scenario, simulate_with};
 
 const STOPS_WITH_LOSSES: u64 = 8_000_000_000;
 /// From this seed on, the model needs the memory of all machines.
 const PAGED_STOPS: u64 = 8_500_000_000;
+/// From so far after either on, the neurons are coupled.
+const COUPLED_AFTER: u64 = 250_000_000;
 pub const ENDLESS: Physics = Physics { until: 5000, ..CLUSTER };
 
 pub fn in_one_window(machines: usize) -> Settings {
@@ -66,63 +70,77 @@ fn play(seed: u64) -> Aftermath<Option<()>> {
         settings.window = WindowLength { steps: None, time: Some(3600 * SECOND) };
     }
     let physics = Physics { machines_for_memory: if seed >= PAGED_STOPS { machines } else { 1 }, ..physics };
-    simulate(seed, physics, None, async |world| {
-        world.trace(format!("{physics:?}\n{settings:?}"));
-        world.planning_time.set(ms(rng.u64(..1000)));
-        world.medium.disk().weather.part_time = ms(rng.u64(..3000));
-        if rng.u8(..4) == 0 {
-            let mut faults = world.hint_faults.get();
-            faults.lost = 1.0;
-            world.hint_faults.set(faults);
-        }
-        at_work(world, &settings).await;
-        if rng.bool() {
-            world.launch(&settings);
-        }
-        sleep(ms(rng.u64(..8000))).await;
-
-        // Each machine is either lost or stopped. What it had taken before the first of these events is owed too.
-        let mut owed = Vec::from_iter(world.alive().iter().map(|machine| machine.reached.get().1));
-        let losses = rng.usize(1..=2).min(machines - 1);
-        let mut are_losses = Vec::from_iter((0..owed.len()).map(|nth| nth < losses));
-        rng.shuffle(&mut are_losses);
-        let spread = ms([0, 300, 2000, 8000][rng.usize(..4)]);
-        let mut stops = Vec::new();
-        for is_loss in are_losses {
-            sleep(spread.mul_f64(rng.f64())).await;
-            let leader = Some(leader(world).await).filter(|it| is_loss && it.is_alive() && rng.u8(..4) > 0);
-            let candidates = world.alive().into_iter().filter(|it| is_loss || !it.is_interrupted.get());
-            let Some(machine) = leader.or(rng.choice(Vec::from_iter(candidates))) else { continue };
-            if is_loss {
-                world.trace(format!("LOSS of {}", machine.process));
-                machine.end(if rng.bool() { Fate::Killed } else { Fate::Vanished });
-            } else {
-                stops.push(Stop::of(world, &machine));
+    let is_coupled = seed % (PAGED_STOPS - STOPS_WITH_LOSSES) >= COUPLED_AFTER;
+    simulate_with(
+        if is_coupled { coupled_experiment } else { experiment },
+        seed,
+        physics,
+        None,
+        async |world| {
+            world.trace(format!("{physics:?}\n{settings:?}"));
+            world.planning_time.set(ms(rng.u64(..1000)));
+            world.medium.disk().weather.part_time = ms(rng.u64(..3000));
+            if rng.u8(..4) == 0 {
+                let mut faults = world.hint_faults.get();
+                faults.lost = 1.0;
+                world.hint_faults.set(faults);
             }
-        }
-        world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
-        assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
-        let epochs = world.epochs().await;
-        for &Stop { ref machine, epoch: number, step, .. } in &stops {
-            let index = machine.index;
-            let ended_in_build =
-                epochs.iter().find(|it| it.number == number && was_stopped_in_build(world, it, &stops));
-            owed[index] = owed[index].max(ended_in_build.map_or(step, |epoch| step.min(epoch.reached())));
-        }
-        for machine in
-            world.machines.borrow().iter().filter(|it| it.exited.get().is_some() && owed[it.index] > 0)
-        {
-            let (kept, owed) = (machine.outcome().log.committed(), owed[machine.index]);
-            world.auditor.require(kept >= owed, Promise::CleanStop, || {
-                format!("{} left with {kept} of {owed} steps committed", machine.process)
-            });
-        }
-    })
+            at_work(world, &settings).await;
+            if rng.bool() {
+                world.launch(&settings);
+            }
+            sleep(ms(rng.u64(..8000))).await;
+
+            // Each machine is either lost or stopped. What it had taken before the first of these events is owed too.
+            let mut owed = Vec::from_iter(world.alive().iter().map(|machine| machine.reached.get().1));
+            let losses = rng.usize(1..=2).min(machines - 1);
+            let mut are_losses = Vec::from_iter((0..owed.len()).map(|nth| nth < losses));
+            rng.shuffle(&mut are_losses);
+            let spread = ms([0, 300, 2000, 8000][rng.usize(..4)]);
+            let mut stops = Vec::new();
+            for is_loss in are_losses {
+                sleep(spread.mul_f64(rng.f64())).await;
+                let leader =
+                    Some(leader(world).await).filter(|it| is_loss && it.is_alive() && rng.u8(..4) > 0);
+                let candidates = world.alive().into_iter().filter(|it| is_loss || !it.is_interrupted.get());
+                let Some(machine) = leader.or(rng.choice(Vec::from_iter(candidates))) else { continue };
+                if is_loss {
+                    world.trace(format!("LOSS of {}", machine.process));
+                    machine.end(if rng.bool() { Fate::Killed } else { Fate::Vanished });
+                } else {
+                    stops.push(Stop::of(world, &machine));
+                }
+            }
+            world.alive().iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            assert!(world.within(150 * SECOND, || world.alive().is_empty()).await);
+            let epochs = world.epochs().await;
+            for &Stop { ref machine, epoch: number, step, .. } in &stops {
+                let index = machine.index;
+                let ended_in_build =
+                    epochs.iter().find(|it| it.number == number && was_stopped_in_build(world, it, &stops));
+                owed[index] = owed[index].max(ended_in_build.map_or(step, |epoch| step.min(epoch.reached())));
+            }
+            for machine in
+                world.machines.borrow().iter().filter(|it| it.exited.get().is_some() && owed[it.index] > 0)
+            {
+                let (kept, owed) = (machine.outcome().log.committed(), owed[machine.index]);
+                world.auditor.require(kept >= owed, Promise::CleanStop, || {
+                    format!("{} left with {kept} of {owed} steps committed", machine.process)
+                });
+            }
+        },
+    )
 }
 
 #[test]
 fn a_stop_commits_every_step_whoever_is_lost_before_or_during_it() {
     assert_no_breaches(STOPS_WITH_LOSSES, 500, play);
+}
+
+#[test]
+fn so_it_does_if_coupled_neurons_have_to_take_those_steps_again() {
+    assert_no_breaches(STOPS_WITH_LOSSES + COUPLED_AFTER, 300, play);
+    assert_no_breaches(PAGED_STOPS + COUPLED_AFTER, 150, play);
 }
 
 #[test]

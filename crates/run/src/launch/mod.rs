@@ -114,7 +114,7 @@ impl Launch {
             let plan = resources.first_plan(&network, &self.layout, None);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
             settings.first_plan = Some(plan);
-        } else if settings.keeps_work_after_a_loss(&network) {
+        } else if settings.outlives_a_loss() {
             resources.check_paging(&network, &self.layout).map_err(Error::Refused)?;
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
