@@ -47,11 +47,10 @@ Three cases had been expected to stay.
 - **A wild `run(300)` over a store that `advance(400)` made** has no commit at its end. The counts of the whole commit are a bound, and nearly always settle it. If they do not, the steps are replayed for the exact counts.
   Judging `run` only at the ends of stretches would have needed no replay, but a script of short stages would then hear of no runaway for 500 ms.
 - **Keeping steps up to `rv.open(store).committed`** asks the store, so no rule of the controller can help. The manual now advises the time that the error names.
-- **Deleting the retired wild run** still turns the runaway into a `DifferentRunError`, and `overwrite=True` gets past it. Computing each refused call first would make a refusal take hours for a large network. The calmed run's log does not say which model ran away, and at time 0 not even that one did.
-  A note of the verdict in the store would do it, and is a change of the format. The refusal is clear, follows an act of the user, and loses nothing.
+- **Deleting the retired wild run** turned the runaway into a `DifferentRunError`, until the run got [a note of each failed call](bugs/a-script-was-refused-at-a-call-that-had-failed.md).
 
 An independent test of some 500 scripts found [a foreign history behind a new model](bugs/a-new-model-hid-the-steps-of-another-launch.md), [a run retired after Ctrl-C](bugs/an-interrupted-script-retired-the-steps-of-another-launch.md) and [a runaway that could not be kept](bugs/a-runaway-in-a-retired-run-could-not-be-kept.md), which are fixed.
-It also found a fourth case that stays. A script that catches an overflow and goes on with another model is refused at that call in its next pass, since a failed window leaves nothing in the store. It needs the same note, and is a known issue.
+It also found that a script which has answered an overflow was refused in its next pass, which the same note mends.
 
 That test also found two ways in which the store of *another* script changed a verdict, though never a spike: by its `window`, and by where it had calmed its network. [A script now goes by its own rule](a-new-rate-limit-and-earlier-spikes.md).
 

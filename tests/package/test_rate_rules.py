@@ -47,7 +47,7 @@ def test_a_new_limit_judges_the_whole_stretch_in_which_it_is_given(
     start: float, stop: float, fails: bool, earlier_window: float | None, recorded: str
 ) -> None:
     """The stretch is that from 200 to 400 ms, in which four spikes are allowed."""
-    rv.run(bursting(start, stop, recorded), "store", 350, **QUIET, window=earlier_window)
+    launched(bursting(start, stop, recorded), "store", 350, window=earlier_window)
     for _ in range(2):
         said, has_computed = launched(
             bursting(start, stop, recorded, rate_limit=20), "store", 600, window=200

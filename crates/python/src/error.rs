@@ -19,6 +19,7 @@ mod raise {
     import_exception!(ranvier.errors, NoRunError);
     import_exception!(ranvier.errors, DifferentRunError);
     import_exception!(ranvier.errors, RunawayError);
+    import_exception!(ranvier.errors, RunError);
     import_exception!(ranvier.errors, DamagedStoreError);
     import_exception!(ranvier.errors, StoreUnavailableError);
 }
@@ -134,6 +135,10 @@ impl From<ControlError> for PythonError {
             ControlError::Other(ranvier_run::Error::Run(ranvier_epoch::Error::Runaway { .. })) => {
                 Self(raise::RunawayError::new_err(error.to_string()))
             }
+            ControlError::Noted(failure) if failure.runaway.is_some() => {
+                Self(raise::RunawayError::new_err(failure.message))
+            }
+            ControlError::Noted(failure) => Self(raise::RunError::new_err(failure.message)),
             ControlError::Different(_) | ControlError::Other(ranvier_run::Error::Run(_)) => Self(
                 raise::DifferentRunError::new_err(error.to_string().replace("--overwrite", "overwrite=True")),
             ),

@@ -73,6 +73,8 @@ pub enum ToController {
     Opened(u64, RunId),
     /// The launch is about to end, since another has committed.
     Overtaken(u64),
+    /// It is about to end for this reason, since the model cannot take a step.
+    DeadEnd(u64, String),
     Joined(u64, Joined),
     Committed(u64, Step),
     Reply(Reply),

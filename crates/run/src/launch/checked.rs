@@ -98,8 +98,14 @@ impl CheckedLaunch {
         if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
             *tested_store = Some(store.to_string());
         }
-        if matches!(outcome, Err(Error::Run(ranvier_epoch::Error::Overtaken))) {
-            tell_controller(ToController::Overtaken(launch));
+        match &outcome {
+            Err(Error::Run(ranvier_epoch::Error::Overtaken)) => {
+                tell_controller(ToController::Overtaken(launch))
+            }
+            Err(Error::Run(ranvier_epoch::Error::DeadEnd(it))) => {
+                tell_controller(ToController::DeadEnd(launch, it.to_string()))
+            }
+            _ => {}
         }
         // Ranks that have not finished would go on computing.
         if !(stays && outcome.as_ref().is_ok_and(|outcome| outcome.ending == Ending::Finished)) {

@@ -16,6 +16,9 @@ pub enum ControlError {
         "the store holds a different run: {0}. Use another store for this one, or replace that run with --overwrite"
     )]
     Different(String),
+    /// The store has a note that this call fails.
+    #[error("{}", .0.message)]
+    Noted(ranvier_store::Failure),
     /// The [`Script`](super::Script) has said so.
     #[error(transparent)]
     Script(Box<dyn std::error::Error + Send + Sync>),

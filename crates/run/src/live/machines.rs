@@ -69,6 +69,8 @@ pub struct Machines {
     pub run: Option<ExpectedRun>,
     /// The last that any launch has opened, even if that has failed.
     pub opened: Option<RunId>,
+    /// Why the latest launch has ended, if that was for a step that the model cannot take.
+    pub dead_end: Option<String>,
     /// It hears of all progress that they make.
     pub watch: StallWatch,
     /// That of an open-ended launch, for the report of a stall in the next wait.
@@ -152,6 +154,7 @@ impl Machines {
         Self {
             watch,
             steering: None,
+            dead_end: None,
             port,
             put_off,
             connections,
@@ -179,7 +182,7 @@ impl Machines {
     /// Has all machines carry out this command line, also those that come later.
     pub fn launch(&mut self, words: Vec<String>) {
         self.end_launch(Interrupt::Abort);
-        self.number += 1;
+        (self.number, self.dead_end) = (self.number + 1, None);
         self.launch = Some(Launch { words, ..Launch::default() });
         self.hand_out_launch();
     }
@@ -395,6 +398,7 @@ impl Machines {
             ToController::Overtaken(number) if number == latest && is_launched => {
                 return Ok(Some(News::Overtaken));
             }
+            ToController::DeadEnd(number, reason) if number == latest => self.dead_end = Some(reason),
             ToController::Stopped => machine.get_or_insert_default().is_stopped = true,
             ToController::Back => _ = self.connections[&id].sender.send(FromController::Welcome),
             ToController::Reply(reply) if is_launched => return Ok(Some(News::Reply(reply))),

@@ -17,6 +17,8 @@ use crate::{Error, LayoutRequest, Replay};
 pub struct Past {
     pub store: Store,
     pub history: IndexedLog,
+    /// Where the calls began of whose failure it has a note.
+    pub steps_with_failures: BTreeSet<Step>,
     /// The inputs of one window, after its last step.
     window: Option<(Step, Vec<Input>)>,
     /// The run's model at a step. Only made where the script's edits are not the very ones of the run.
@@ -111,6 +113,7 @@ impl Past {
         let store = store.of_run(log.run()).expecting(own.or(Some(log.run().into())));
         let history = store.indexed_log().await?;
         Ok(Some(Self {
+            steps_with_failures: store.steps_with_failures(log.run()).await?,
             store,
             history,
             window: None,

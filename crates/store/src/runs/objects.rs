@@ -128,6 +128,7 @@ fn is_provenance(name: &str) -> bool {
     [NOTE, LAUNCH_NOTE, OUTDATED_NOTE].contains(&name)
         || is_record(name)
         || crate::ends::is_mark(name)
+        || crate::failures::step_in(name).is_some()
         || name.strip_prefix(FAREWELL).is_some_and(is_random_id)
         || crate::note::version_of_note(name).is_some()
 }

@@ -2,7 +2,7 @@
 
 use ranvier_epoch::Interrupt;
 use ranvier_model::Step;
-use ranvier_store::RunId;
+use ranvier_store::{Failure, RunId};
 use tokio::time::timeout;
 
 use super::Controller;
@@ -81,6 +81,7 @@ impl Controller {
         course.steered.iter_mut().for_each(|launch| launch.steering.take_back_to(self.stage.step));
         (course.past, course.has_followed) = (None, false);
         let settled = self.machines.settle(script, FAREWELL).await;
+        let dead_end = self.machines.dead_end.take();
         let Some(call) = call.filter(|call| !call.is_judged) else { return settled };
         if let Some(run) = self.machines.opened.filter(|_| call.has_own_steps_only) {
             (self.course.failed.steps, self.course.failed.epoch) = (Some((run, Step::MAX)), None);
@@ -93,6 +94,9 @@ impl Controller {
             }
         }
         _ = timeout(FAREWELL, self.judge_computed_steps(&call)).await;
+        if let Some(message) = dead_end {
+            self.remember_failure(call.until, call.ends_launch, Failure { message, runaway: None });
+        }
         settled
     }
 

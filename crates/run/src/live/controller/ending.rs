@@ -36,6 +36,9 @@ impl Controller {
         self.course.has_followed = false;
         self.course.failed.expect_no_late_commit();
         self.keep_last_inputs(false, script).await?;
+        if let Some(run) = self.run_id() {
+            self.note_failures(run, self.step()).await;
+        }
         if let Some(run) = self.run_id().filter(|_| self.course.is_open) {
             let store = self.asked.store.of_run(run);
             close_open_run(&store, self.step()).await?;

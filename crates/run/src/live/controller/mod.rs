@@ -12,6 +12,7 @@
 
 mod call;
 mod ending;
+mod failures;
 mod idle;
 mod ranges;
 mod reading;
@@ -31,6 +32,7 @@ use ranvier_request::{RunName, RunRequest, other_numerics};
 use ranvier_store::{Consent, ExpectedRun, RunId};
 
 use self::call::{Call, FailedCall};
+use self::failures::Failed;
 use super::asking::AskedRun;
 use super::machines::{Machines, News, Script};
 use super::past::{Past, editor_of};
@@ -70,6 +72,8 @@ struct Course {
     /// The one that is taking steps.
     call: Option<Call>,
     failed: FailedCall,
+    /// All calls that have failed by the model's own doing.
+    failures: Vec<Failed>,
     /// The run from the script's start that the latest launch may retire.
     replaced: Option<RunId>,
     /// Whether the last steps were read from the store, without a launch.
@@ -285,6 +289,7 @@ impl Controller {
                 News::Opened(run) => {
                     self.asked.hold(Some(run)).await;
                     self.delete_empty_run(run).await;
+                    self.note_failures(run, self.step()).await;
                 }
                 News::Finished => break,
                 News::Failed(exit) => return Err(ControlError::Launch(exit)),
@@ -362,6 +367,7 @@ impl Controller {
             ..Instruction::default()
         });
         let replies = launch.replies(&mut self.machines, script, &self.asked.store, step).await;
+        let committed = launch.steering.committed();
         // Late commits can also make a launch refuse the run, if that took on another model at this very step.
         let is_refused = matches!(replies, Err(ControlError::Launch(_))) && !launch.has_opened;
         if is_refused && unwanted.is_none() && self.catch_up().await.is_ok() {
@@ -374,6 +380,7 @@ impl Controller {
         self.asked.hold(self.run_id()).await;
         if let Some(run) = self.run_id() {
             self.delete_empty_run(run).await;
+            self.note_failures(run, committed).await;
         }
         if until > step {
             if let Awaited::Overtaken = self.await_verdict(until, script).await? {

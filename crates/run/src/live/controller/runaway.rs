@@ -8,7 +8,7 @@ use std::ops::Range;
 use ranvier_epoch::{RateRule, Runaway, Verdicts, first_runaway};
 use ranvier_model::Step;
 use ranvier_request::differences_after;
-use ranvier_store::{ExpectedRun, LogSummary, RunId, Store};
+use ranvier_store::{ExpectedRun, Failure, LogSummary, RunId, Store};
 
 use super::Controller;
 use super::call::Call;
@@ -20,22 +20,29 @@ use crate::resources::window_length;
 
 impl Controller {
     /// Begins the present call: reads any [past](Self::is_in_the_past), and fails if the store has the call's steps and these
-    /// run away.
+    /// run away, or if it has a note that they fail.
     pub(super) async fn judge_stored_steps(&mut self, script: &mut dyn Script) -> Result<(), ControlError> {
         self.is_in_the_past(script).await?;
         let course = &mut self.course;
         let call = course.call.as_mut().expect("only a call takes steps");
         call.has_own_steps_only = course.past.as_ref().is_none_or(|past| course.failed.has_left(past));
         let (until, ends_launch) = (call.until, call.ends_launch);
-        if course.steered.is_some() || self.stage.network().rate_limit_hz.is_none() {
-            return Ok(());
+        let mut error = None;
+        if course.steered.is_none() && self.stage.network().rate_limit_hz.is_some() {
+            let mut past = self.course.past.take();
+            let verdict = self.stored_verdict(&mut past, until, ends_launch).await;
+            self.course.past = past;
+            error = verdict?.map(|runaway| runaway.error.into());
         }
-        let mut past = self.course.past.take();
-        let verdict = self.stored_verdict(&mut past, until, ends_launch).await;
-        self.course.past = past;
-        let Some(Runaway { error, .. }) = verdict? else { return Ok(()) };
-        self.course.call.iter_mut().for_each(|call| call.is_judged = true);
-        Err(error.into())
+        if error.is_none()
+            && let Some(failure) = self.noted_failure(until, ends_launch).await?
+            && failure.runaway.is_none_or(|step| self.fails_at(step, until))
+        {
+            self.remember_failure(until, ends_launch, failure.clone());
+            error = Some(ControlError::Noted(failure));
+        }
+        self.course.call.iter_mut().for_each(|call| call.is_judged |= error.is_some());
+        error.map_or(Ok(()), Err)
     }
 
     /// If the call keeps the steps of a runaway that only a retired run has, that becomes the `current` one.
@@ -150,9 +157,19 @@ impl Controller {
         let Some(runaway) = self.verdict_on(&past.store, &past.history, start..reached, end).await? else {
             return Ok(None);
         };
+        if !self.fails_at(runaway.step, until) {
+            return Ok(None);
+        }
+        let failure = Failure { message: runaway.error.to_string(), runaway: Some(runaway.step) };
+        self.remember_failure(until, ends_launch, failure);
+        Ok(Some(runaway))
+    }
+
+    /// Notes that a call to `until` runs away at this `step`, and tells whether it fails for that.
+    fn fails_at(&mut self, step: Step, until: Step) -> bool {
         let failed = &mut self.course.failed;
-        failed.is_heard &= failed.runaway.replace(runaway.step) == Some(runaway.step);
-        Ok((!failed.is_heard || runaway.step < until).then_some(runaway))
+        failed.is_heard &= failed.runaway.replace(step) == Some(step);
+        !failed.is_heard || step < until
     }
 
     /// If the current run ends with a runaway of this script at `step`, its steps give way, whoever has computed them.
@@ -198,7 +215,7 @@ impl Controller {
     }
 
     /// How the script judges rates in a launch that ends at `until`, if its model has a limit.
-    fn rate_rule(&self, until: Step) -> Option<RateRule> {
+    pub(super) fn rate_rule(&self, until: Step) -> Option<RateRule> {
         let (network, calmed_at) = (self.stage.network(), self.course.calmed_at);
         let window_steps = window_length(network, self.asked.options.window_ms, true).steps;
         let verdicts = Verdicts::AtStretchEnds;
