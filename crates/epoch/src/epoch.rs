@@ -66,7 +66,7 @@ pub struct EpochMetadata {
     /// Set if the survivors of the epoch before may keep their work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Recovery>,
-    /// The step that the survivors of a loss had reached, if they cannot keep their work and have to take those steps again.
+    /// The furthest that the survivors of a loss can have come, if they cannot keep their work and have to take those steps again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repeats_through: Option<Step>,
     /// What the [carried](Epoch::carried) output has cost, each part with the id of its machine.

@@ -64,7 +64,7 @@ pub use presence::{Presence, live_machine, live_machine_beyond, machines_present
 pub use protocol::PARTS_IN_FLIGHT;
 pub use ranvier_request::Experiment;
 pub use rate_limit::{RateRule, Runaway, Verdicts, check_rate_limit, first_runaway};
-pub use recovery::Recovery;
+pub use recovery::{MOST_STEPS_AHEAD, Recovery};
 pub use settings::*;
 pub use shortfall::{LACKS_A_LAUNCH, asked_end, earlier_end, earlier_end_text, shortfall};
 pub use standstill::{Standstill, Waiter};

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Member, Settings};
 
+/// No rank is ever further ahead of the slowest than this.
+pub const MOST_STEPS_AHEAD: Step = 512;
+
 impl Settings {
     /// Whether a run can have such epochs. If not, ranks keep no spikes, and each failure takes all of them back to the last commit.
     ///

@@ -5,7 +5,7 @@ use ranvier_model::Step;
 use super::view::LeaderView;
 use crate::epoch::Epoch;
 use crate::heartbeat::{Heartbeat, MachineRole};
-use crate::{Recovery, Schedule};
+use crate::{MOST_STEPS_AHEAD, Recovery, Schedule};
 
 /// The place in the `last` epoch of a machine that still has the ranks which it had there. One that was about to get its
 /// first neurons has none, or it would have to replay all of those by itself.
@@ -41,8 +41,11 @@ pub(super) fn recovery(
     let paused = || survivors().filter_map(|it| it.paused.as_ref()).filter(|it| it.epoch == last.number);
     let running =
         survivors().filter(|it| it.epoch == last.number).filter_map(|it| it.reached(view.committed));
+    let told = running.chain(paused().map(|it| it.step)).filter(|&step| step > view.committed);
+    // Ranks that roll back forget how far they had come since they last said so.
+    let untold = if view.can_keep_work { 0 } else { MOST_STEPS_AHEAD };
     let reached =
-        running.chain(paused().map(|it| it.step)).chain([last.reached()]).fold(view.committed, Step::max);
+        told.map(|step| step.saturating_add(untold)).chain([last.reached()]).fold(view.committed, Step::max);
     let mut ends = match schedule.filter(|schedule| schedule.epoch == last.number) {
         Some(schedule) => schedule.ends.clone(),
         None => paused().flat_map(|it| it.ends.iter().copied()).collect(),

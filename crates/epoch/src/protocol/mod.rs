@@ -199,7 +199,7 @@ impl<'a> Protocol<'a> {
                 run: known.log.summary.run(),
                 number: epoch.number,
                 start: epoch.start,
-                reached: epoch.reached(),
+                reached: epoch.metadata.recovery.as_ref().map_or(epoch.start, |it| it.reached),
                 committed: known.log.committed,
                 machines: epoch.members.len(),
                 machines_wanted: epoch.metadata.machines_wanted,

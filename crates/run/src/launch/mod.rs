@@ -39,6 +39,8 @@ use crate::resources::{
     s3_bytes_per_s, state_bytes_each, window_for_state, window_length,
 };
 
+const _: () = assert!(ranvier_epoch::MOST_STEPS_AHEAD >= ranvier_exchange::LONGEST_LEAD);
+
 /// How often a store that is away is asked again.
 const RETRY: Duration = Duration::from_millis(500);
 
