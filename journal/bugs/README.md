@@ -119,6 +119,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`verify` missed a list that a script gave after its last step](verify-missed-a-list-of-the-last-inputs.md)
 - [`verify` passed a run that was put back, whatever it had lost](verify-passed-a-run-that-was-put-back.md)
 - [`verify` passed a damaged note or record of a launch](verify-passed-a-damaged-note.md)
+- [A stop of coupled neurons dropped its steps after a loss](a-stop-of-coupled-neurons-dropped-its-steps-after-a-loss.md)
 
 ## One run's results for another's, and false reports
 
@@ -705,6 +706,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`remove --current` in a store that stayed full could not be completed](a-deletion-of-the-current-run-could-not-be-completed.md)
 - [A run that had lost its last launch read as finished](a-run-without-its-last-launch-read-as-finished.md)
 - [The two steps of a removal ended with 0 without removing](two-steps-of-a-removal-succeeded-without-removing.md)
+- [A script was refused at a call whose failure it had answered](a-script-was-refused-at-a-call-that-had-failed.md)
+- [A slowdown and a large part lengthened the timeouts that are promised](a-slowdown-lengthened-the-timeouts-that-are-promised.md)
 
 ## Tests that failed now and then
 
