@@ -224,3 +224,5 @@ It works on 18 to 24 machines, whose ranks are in their engines for half of the 
 **The question,** written first. Where does the time of both targets go in 8f37f271, with a working machine lost, and why do 1,024 processes take so much longer than 32?
 What rate does the store take from plain uploads, on which the limit of the last save rests? One host has neither the memory nor 32 hosts that are late independently, so it takes the targets' own 32 machines of 8 cores, and the store of 16 small ones.
 The seeds were drawn first: 536090 for `learning.py`, and 190138 for `memory.py`.
+
+**A second question,** written before the next machines were borrowed. Do pinned threads, the new heirs, the shorter launch and the mesh for many ranks gain at full size what they gained on a few machines? What is then the largest gap, while there is time to act on it?
