@@ -3,7 +3,7 @@
 **The question,** written before the machines were borrowed. In the large target a rank's eight threads ran for less than half of the time that it spent in its engine, and stood in the kernel's queues for 0.6 of every 2.1 s in which they were awake.
 What do the threads do within one batch of steps, and what makes all of them work? One host has neither the tunnels nor the hosts that are slow to wake a core. Six machines of 8 cores are enough to cut an area as the target does.
 
-**Decision.** Where [the cores are kept awake](cores-that-stay-awake.md), the spinners offer their core in every turn of their loop, and each of the engine's threads stays on a core of its own. Together that makes the steps 1.4 times as quick.
+**Decision.** Where [the cores are kept awake](cores-that-stay-awake.md), the spinners offer their core in every turn of their loop, and each of the engine's threads stays on a core of its own. Together that makes the steps 1.4 times as quick on six machines. One core gets no spinner, which gains another eighth on 28.
 
 ## How we knew
 
@@ -34,6 +34,23 @@ Threads that never sleep are as quick, and would need no spinners. But they are 
 
 The rank's own thread starts others between its calls of the engine, such as the pool that builds. Those would inherit its one core. So it is pinned only within a call, for three system calls a batch.
 With fewer threads than cores nothing is pinned: two runs on one machine would otherwise crowd onto its first cores.
+
+## One core without a spinner
+
+At full size the large target gained far less than that. Every machine with spinners lost the same quarter of a core to its host, and that is about what its tunnel costs.
+Our guess is that a virtual machine has a quota of 8 cores, which must also cover its host's work on its network, so that the whole machine is held back when all 8 spin. We cannot see the hosts, so only the remedy is measured.
+
+These are eight turns of 2 s each, in the large target on 28 machines, with pinned threads in all of them. The model's busy area changes meanwhile, so compare within a column.
+
+| s a biological second | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | mean | cores stolen |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 spinners | 11.9 | 11.4 | 13.4 | 15.1 | 13.2 | 13.8 | 15.7 | 17.2 | 14.0 | 0.28 |
+| **7** | 9.8 | 10.1 | 9.5 | 13.8 | 11.8 | 14.4 | 13.8 | 14.7 | 12.2 | 0.14 |
+| none | 9.1 | 9.3 | 8.7 | 10.1 | 12.0 | 15.2 | 14.6 | 12.8 | 11.5 | 0.30 |
+
+A run before it, on 24 machines, agreed: 13.0, 10.8 and 11.7 in three turns each.
+On these calm hosts pinned threads do as well without any spinner. The spinners stay for hosts that take up to 4 of 8 cores from a machine that sleeps, where they [halved the time](cores-that-stay-awake.md). We met no such cluster this time, so seven against eight is not measured there.
+The same turns for the long target were lost to a mistake in our script.
 
 ## What did not help
 

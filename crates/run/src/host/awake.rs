@@ -32,7 +32,7 @@ fn is_host_busy(stat: &str) -> bool {
     matches!(ticks[..], [user, _, system, _, _, _, _, stolen, ..] if stolen > STOLEN_SHARE * (user + system))
 }
 
-/// One spinning thread on each core. They are of the kernel's idle class, and keep offering their core to any other thread.
+/// Spinning threads, each on a core of its own. They are of the kernel's idle class, and keep offering their core to any other thread.
 pub struct AwakeCores {
     spinners: Vec<Thread>,
     /// The spinners end when this is dropped. They are not joined, since a busy core may not run them for a long time.
@@ -43,7 +43,7 @@ impl AwakeCores {
     /// It does without threads that cannot be had.
     pub fn start() -> Self {
         let alive = Arc::new(());
-        let spinners = allowed_cores().into_iter().filter_map(|core| {
+        let spinners = cores_to_keep_awake(allowed_cores()).into_iter().filter_map(|core| {
             let owner = Arc::downgrade(&alive);
             let spin = move || {
                 if become_idle_thread_of(core).is_err() {
@@ -82,6 +82,12 @@ pub fn allowed_cores() -> Vec<usize> {
     (0..CpuSet::count()).filter(|&core| mask.is_set(core) == Ok(true)).collect()
 }
 
+/// All but one of several `cores`. With all of them busy, a virtual machine loses time to the work that its host does for its network.
+fn cores_to_keep_awake(mut cores: Vec<usize>) -> Vec<usize> {
+    cores.truncate(cores.len().saturating_sub(1).max(1));
+    cores
+}
+
 fn become_idle_thread_of(core: usize) -> io::Result<()> {
     let mut mask = CpuSet::new();
     mask.set(core)?;
@@ -115,6 +121,11 @@ mod tests {
     fn a_host_is_busy_if_it_has_withheld_the_cores_for_over_a_hundredth_of_their_work() {
         let stat = |stolen| format!("cpu  900 0 100 50000 7 0 3 {stolen} 0 0\ncpu0 1 0 1 1 0 0 0 999 0 0\n");
         assert!(is_host_busy(&stat(11)) && !is_host_busy(&stat(9)) && !is_host_busy(""));
+    }
+
+    #[test]
+    fn the_last_of_several_cores_may_sleep() {
+        assert_eq!([vec![2, 3, 5], vec![4]].map(cores_to_keep_awake), [vec![2, 3], vec![4]]);
     }
 
     #[test]
