@@ -65,6 +65,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Rules between parts of populations](parts-and-unions.md)
 - [Wiring by distance: thinning in compact cells](wiring-by-distance.md)
 - [Ordered receptors: Brian's additions, to the bit](ordered-receptors.md)
+- [Quick ordered additions: Brian's bits at about the price of a sum](quick-ordered-additions.md)
 - [Suspicions about the engine, and what came of them](suspicions-about-the-engine.md)
 - [What a saved state depends on](what-a-state-depends-on.md)
 

@@ -18,12 +18,12 @@ So a wider sum would be more accurate than Brian, and still give other spikes.
 | Add doubles to the variable in a fixed order, in a scalar loop of the engine | exact | yes | yes | The engine would have to know each receptor's condition and factor |
 | **Let the receptor's own statements take the spikes one by one, in a fixed order** | exact | yes | yes | chosen |
 
-Only the last was built. The others were judged on paper.
+The last was built first, and the one before it [later](quick-ordered-additions.md), for receptors that only add. The others were judged on paper.
 
 ## The choice
 
 The engine could already run a receptor for each spike, if all spikes had one weight: the sum then tells how many there are. An ordered receptor counts its spikes in that way,
-and their weights travel beside the sums as doubles. Each neuron sorts its own few by the time of firing and then by the source, which is the order of Brian's queue.
+and their weights travel beside the sums as doubles. They are ordered by the time of firing and then by the source, which is the order of Brian's queue.
 Ties stay in the order of the projections and of a row. None of that depends on blocks, threads or ranks.
 
 - **Equal weights** need no list. They are a constant in the statement, so those synapses stay procedural, and take the static path as before.
@@ -34,7 +34,7 @@ Ties stay in the order of the projections and of a row. None of that depends on 
 
 A model without an ordered receptor keeps its bits. It pays one test of an empty list for each strip of neurons, and one for each batch of plastic synapses.
 
-## What it costs
+## What it cost at first
 
 Processor seconds on one thread, one run each, on a host with over two busy processes for each core. The ordered build had no link-time optimisation, and the summed one had.
 
@@ -51,18 +51,17 @@ So a spike with a weight of its own costs 45 to 85 ns more, and one that is only
 
 At first each neuron with any input went through the whole routine, and 1 s of the first row took 0.93 s for the sums' 0.53. Now the silent step takes the first counted spike at each receptor.
 Dense input still takes a round for each spike of the busiest among 64 neurons. An independent test measured 3 to 11 times the last release's time on networks with 400 or more inputs.
-A scalar loop for receptors that only add would spare the rounds. It was not tried.
+Most of that has been [won back](quick-ordered-additions.md).
 
 ## What went wrong
 
 - The first plan was an exact sum. The ten spikes of 0.1 showed that exactness is the wrong aim.
-- The engine orders the synapses of two neurons by their initial weight, and Brian by their numbers. So a static weight is a parameter of its synapse, and `w` is 1.
+- The engine orders the synapses of two neurons by their initial weight, and Brian by their numbers. So where a pair has several, a static weight is a parameter of its synapse, and `w` is 1.
 - A constant weight of 1e-40 arrived exactly, but was listed as 0. Only listed weights are now free of the quantum, and others are refused if it would distort them, as everywhere.
 
 ## What is left
 
 A `(summed)` variable adds its terms by their sources, and Brian by the numbers of the synapses. That is the same unless `connect` has listed them in another order.
-Synapses that learn add [a generator's spikes of one step](bugs/brian-a-generators-order.md) by their neurons.
 
 ## The tests
 

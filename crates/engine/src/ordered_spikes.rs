@@ -7,13 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use ranvier_model::{NeuronId, Step};
-
-/// A weight for the neuron at a `place` in the block.
-#[derive(Clone, Copy)]
-pub struct Arrival {
-    pub place: u32,
-    pub weight: f64,
-}
+use ranvier_wiring::PlacedWeight;
 
 /// What decides the order of the spikes that reach a neuron in one step.
 #[derive(Clone, Copy)]
@@ -36,7 +30,7 @@ impl Origin {
 
 #[derive(Default)]
 pub struct OrderedSpikes {
-    arrivals: Vec<Arrival>,
+    arrivals: Vec<PlacedWeight>,
     /// The origin of each run of those, and where it begins.
     runs: Vec<(Origin, usize)>,
     /// Whether any run belongs before the one that it follows.
@@ -60,7 +54,7 @@ impl OrderedSpikes {
 
     /// The list to which arrivals from this `origin` are to be appended.
     #[inline(always)]
-    pub fn of(&mut self, origin: Origin) -> &mut Vec<Arrival> {
+    pub fn of(&mut self, origin: Origin) -> &mut Vec<PlacedWeight> {
         let order = self.runs.last().map_or(Ordering::Less, |last| last.0.order(&origin));
         if order.is_ne() {
             self.runs.push((origin, self.arrivals.len()));
@@ -71,7 +65,7 @@ impl OrderedSpikes {
 
     /// The same for the origin that was given last.
     #[inline(always)]
-    pub fn last_run(&mut self) -> &mut Vec<Arrival> {
+    pub fn last_run(&mut self) -> &mut Vec<PlacedWeight> {
         &mut self.arrivals
     }
 
@@ -88,7 +82,7 @@ impl OrderedSpikes {
     }
 
     /// Each run in its order. Those that tie stay in the order of their projections, which no layout changes.
-    pub fn sorted_runs(&self) -> impl Iterator<Item = (Origin, &[Arrival])> {
+    pub fn sorted_runs(&self) -> impl Iterator<Item = (Origin, &[PlacedWeight])> {
         let mut runs = Vec::from_iter(self.runs());
         runs.sort_by(|a, b| a.0.order(&b.0));
         runs.into_iter().map(|(origin, run)| (origin, &self.arrivals[run]))
@@ -96,7 +90,7 @@ impl OrderedSpikes {
 
     /// Shows `visit` all arrivals in their order, some at a time.
     #[inline(always)]
-    pub fn visit(&self, mut visit: impl FnMut(&[Arrival])) {
+    pub fn visit(&self, mut visit: impl FnMut(&[PlacedWeight])) {
         if self.is_mixed { self.sorted_runs().for_each(|run| visit(run.1)) } else { visit(&self.arrivals) }
     }
 

@@ -43,7 +43,9 @@ pub use scale::{
     HARMLESS_QUANTUM, coarsest_quantum, fixed_point_scale, heaviest_weight, incoming, rough_scale,
 };
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
-pub use table::{SLICE_LANES, SynapseRecords, SynapseTable, TargetColumns, TargetOrder, TargetSlice};
+pub use table::{
+    PlacedWeight, SLICE_LANES, SynapseRecords, SynapseTable, TargetColumns, TargetOrder, TargetSlice,
+};
 pub use tails::{share_lost_in_tails, weight_inverse_cdf};
 
 /// Where the synapses of a projection come from.

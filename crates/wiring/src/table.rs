@@ -21,7 +21,7 @@ use ranvier_model::{ElementType, ModelError, NeuronId, NeuronStates, StateColumn
 use ranvier_simd::hints;
 
 pub use self::by_target::{SLICE_LANES, TargetColumns, TargetOrder, TargetSlice};
-pub use self::records::SynapseRecords;
+pub use self::records::{PlacedWeight, SynapseRecords};
 use self::sorting::SortedRows;
 use crate::listing::Listing;
 use crate::{MOST_NEURONS, RowIndex, Wiring};

@@ -2,7 +2,6 @@
 
 use ranvier_equations::Register;
 
-use crate::ordered_spikes::Arrival;
 use crate::sums::Sums;
 
 /// The spikes of one step. Those of a neuron at a receptor are a linked list.
@@ -57,9 +56,9 @@ impl OrderedArrivals {
             self.lists.resize(self.lists.len().max(sums.ordered.len() * neurons), List::default());
             let counts = sums.of(receptor);
             spikes.visit(|arrivals| {
-                for &Arrival { place, weight } in arrivals {
-                    counts[place as usize] += count;
-                    self.link(receptor * neurons + place as usize, weight);
+                for arrival in arrivals {
+                    counts[arrival.place()] += count;
+                    self.link(receptor * neurons + arrival.place(), arrival.weight());
                 }
             });
             spikes.clear();

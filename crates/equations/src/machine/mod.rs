@@ -100,6 +100,11 @@ impl Routine {
         self.slots.iter().position(|other| *other == slot)
     }
 
+    /// Whether all that it does is to give a `slot` as its [`Slot::Result`].
+    pub fn only_gives(&self, slot: Slot) -> bool {
+        self.slots == [Slot::Result, slot] && self.instructions().all(|it| it.operation == Operation::Copy)
+    }
+
     /// Whether any instruction reads a `register`.
     pub fn reads(&self, register: usize) -> bool {
         self.instructions().any(|it| it.operands.contains(&Operand::Register(register as u32)))

@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use bytemuck::{Pod, Zeroable};
 use fearless_simd::Simd;
 use ranvier_model::Step;
 use ranvier_simd::hints::{self, Prefetcher};
@@ -20,6 +21,31 @@ const WORD: usize = size_of::<u32>();
 /// The size of a record with one value, with and without an extra delay.
 const LONG: usize = WORD + VALUE;
 const SHORT: usize = WORD / 2 + VALUE;
+
+/// A weight, with the place of its target. That is also the record of a synapse with one value and no extra delay.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct PlacedWeight([u8; WORD / 2], [u8; VALUE]);
+
+impl PlacedWeight {
+    /// Puts the two together.
+    #[inline(always)]
+    pub fn new(place: u16, weight: f64) -> Self {
+        Self(place.to_le_bytes(), weight.to_ne_bytes())
+    }
+
+    /// The first of them.
+    #[inline(always)]
+    pub fn place(&self) -> usize {
+        u16::from_le_bytes(self.0).into()
+    }
+
+    /// The second.
+    #[inline(always)]
+    pub fn weight(&self) -> f64 {
+        f64::from_ne_bytes(self.1)
+    }
+}
 
 /// A record for each synapse of a table. Its value 0 begins as its weight, and any others as 0.
 pub struct SynapseRecords {
@@ -270,6 +296,13 @@ impl SynapseRecords {
     /// It will fetch the records of a `run` of synapses.
     pub fn prefetcher(&self, run: Range<usize>) -> Prefetcher {
         Prefetcher::new(&self.bytes[self.start(run.start)..self.start(run.end)])
+    }
+
+    /// The records of a `run` of synapses, if they have that form.
+    #[inline(always)]
+    pub fn placed_weights(&self, run: Range<usize>) -> Option<&[PlacedWeight]> {
+        (self.bytes_each() == SHORT)
+            .then(|| &bytemuck::cast_slice(&self.bytes[WORD / 2..][..self.start(run.end)])[run.start..])
     }
 
     /// Copies the [words](Self::delay_mask) and the first values of some `runs` of synapses to two columns, end to end.

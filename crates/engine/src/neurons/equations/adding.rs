@@ -2,13 +2,13 @@
 
 use ranvier_equations::{Addition, Executable, LANES, Register, Slot};
 use ranvier_simd::dispatch;
+use ranvier_wiring::PlacedWeight;
 
 use super::{EquationNeurons, batches};
 use crate::neurons::equation_scratch::EquationScratch;
 use crate::neurons::model::StripInput;
 use crate::neurons::state::StateArrays;
 use crate::neurons::workspace::copy;
-use crate::ordered_spikes::Arrival;
 use crate::sums::Sums;
 
 /// What each spike adds in one step, before its weight. The columns are by place, and have whole batches.
@@ -30,9 +30,10 @@ impl Factors<'_> {
     #[inline(always)]
     fn of_batch(self, nth: usize) -> [f64; LANES] {
         let mut factors = self.own.map_or([self.shared; LANES], |own| own.as_chunks().0[nth]);
-        if let Some(switches) = self.switches {
-            for (factor, switch) in factors.iter_mut().zip(switches.as_chunks::<LANES>().0[nth]) {
-                *factor = if switch == 0.0 { 0.0 } else { *factor };
+        if let Some(switches) = self.switches.map(|all| &all.as_chunks::<LANES>().0[nth]) {
+            for lane in 0..LANES {
+                factors[lane] =
+                    f64::from_bits(factors[lane].to_bits() & u64::from(switches[lane] != 0.0).wrapping_neg());
             }
         }
         factors
@@ -62,11 +63,9 @@ impl EquationNeurons {
                 self.add_counted(column, factors, input, receptor, number + 1 == nth);
                 input.sums.ordered[receptor].visit(|arrivals| {
                     match (own.or(switches), addition.is_weighted) {
-                        (None, true) => add_each(column, arrivals, |it| it.weight * shared),
-                        (_, true) => {
-                            add_each(column, arrivals, |it| it.weight * factors.of(it.place as usize))
-                        }
-                        (_, false) => add_each(column, arrivals, |it| factors.of(it.place as usize)),
+                        (None, true) => add_each(column, arrivals, |it| it.weight() * shared),
+                        (_, true) => add_each(column, arrivals, |it| it.weight() * factors.of(it.place())),
+                        (_, false) => add_each(column, arrivals, |it| factors.of(it.place())),
                     }
                 });
             }
@@ -145,8 +144,8 @@ impl EquationNeurons {
 }
 
 #[inline(always)]
-fn add_each(column: &mut [f64], arrivals: &[Arrival], amount: impl Fn(&Arrival) -> f64) {
-    arrivals.iter().for_each(|arrival| column[arrival.place as usize] += amount(arrival));
+fn add_each(column: &mut [f64], arrivals: &[PlacedWeight], amount: impl Fn(&PlacedWeight) -> f64) {
+    arrivals.iter().for_each(|arrival| column[arrival.place()] += amount(arrival));
 }
 
 /// Takes a round for each spike of the neuron that has `most` in a batch. A neuron's number of spikes is its sum after a `shift`.

@@ -4,18 +4,24 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use ranvier_model::{ElementType, Network, NeuronStates, StateColumn, Step};
+use ranvier_simd::hints;
+use ranvier_wiring::PlacedWeight;
 
-use super::batch::Batch;
+use super::batch::RowScratch;
 use super::presynaptic::PresynapticSpike;
-use super::rows::Column;
+use super::rows::RowPart;
+use super::synapses::{PlasticSynapses, WEIGHT};
 use crate::StateError;
 use crate::columns::{ColumnNames, list_column, read_lists};
-use crate::ordered_spikes::{Arrival, OrderedSpikes, Origin};
+use crate::ordered_spikes::{OrderedSpikes, Origin};
 use crate::sums::Sums;
 
 /// The last is saved only if the spikes have turns.
 const COLUMNS: [&str; 5] =
     ["ordered_steps", "ordered_delays", "ordered_sources", "ordered_weights", "ordered_turns"];
+
+/// A list is fetched so far ahead of its end.
+const ARRIVALS_AHEAD: usize = 32;
 
 /// Those of one projection onto one block.
 pub struct OrderedQueue {
@@ -45,42 +51,47 @@ impl OrderedQueue {
         }
     }
 
-    /// Takes the weights of a batch of the rows of some `spikes`, with their `turns` by slot. Each is due so many steps after the
-    /// coming one as the step in which it was fired, its delay and the `offset` add up to.
+    /// Takes what some synapses pass on for a `spike` with this `turn`. Each has a [word](ranvier_wiring::SynapseRecords::delay_mask) and
+    /// a weight. It is due so many steps after the coming one as the step of that spike, its delay and the `offset` add up to.
+    #[inline(always)]
     pub fn push(
         &mut self,
-        Batch { slots, words, fired, weights, .. }: &Batch,
-        (spikes, turns): (&[PresynapticSpike], Option<&Column<f64>>),
+        spike: (&PresynapticSpike, f64),
+        synapses: impl ExactSizeIterator<Item = (u32, f64)>,
         offset: Step,
     ) {
-        for (part, slots) in slots.by_part() {
-            let (source, turn) =
-                (spikes[part.spike as usize].source, turns.map_or(0.0, |it| it[slots.start]));
-            let later = fired[slots.start].wrapping_add(offset);
-            let origin = |delay| Origin { delay, turn, source };
-            let arrivals = slots
-                .clone()
-                .map(|at| (words.delay(at), Arrival { place: words.place(at) as u32, weight: weights[at] }));
-            if self.delays.len() > slots.len() {
-                arrivals.for_each(|(delay, it)| {
-                    self.due_in(later.wrapping_add(delay)).of(origin(delay)).push(it)
-                });
-                continue;
-            }
-            // A long row has about all delays. So their runs are begun once, and not looked for at each synapse.
-            self.delays
-                .clone()
-                .for_each(|delay| _ = self.due_in(later.wrapping_add(delay)).of(origin(delay)));
-            if self.delays.len() == 1 {
-                let arrivals = words.all[slots.clone()].iter().zip(&weights[slots]);
-                let due = self.due_in(later.wrapping_add(self.delays.start)).last_run();
-                due.extend(arrivals.map(|(word, &weight)| Arrival { place: word >> 16, weight }));
-            } else {
-                arrivals.for_each(|(delay, it)| {
-                    self.by_step[later.wrapping_add(delay) as usize].last_run().push(it)
-                });
-            }
+        let arrival = |(word, weight): (u32, f64)| PlacedWeight::new((word >> 16) as u16, weight);
+        let extra_delay = |word: u32| word & 0xffff;
+        if self.delays.len() == 1 {
+            return self.run_of(spike, offset, 0).extend(synapses.map(arrival));
         }
+        if self.delays.len() > synapses.len() {
+            return synapses.for_each(|it| self.run_of(spike, offset, extra_delay(it.0)).push(arrival(it)));
+        }
+        // A long row has about all delays. So their runs are begun once, and not looked for at each synapse.
+        for extra in 0..self.delays.len() as Step {
+            self.run_of(spike, offset, extra);
+        }
+        let first = spike.0.step.wrapping_add(offset).wrapping_add(self.delays.start);
+        let lists = &mut self.by_step.make_contiguous()[first as usize..];
+        for synapse in synapses {
+            let list = lists[extra_delay(synapse.0) as usize].last_run();
+            // The CPU does not follow so many lists by itself.
+            hints::prefetch(list, list.len() + ARRIVALS_AHEAD);
+            list.push(arrival(synapse));
+        }
+    }
+
+    /// The list for those among them whose delay is so many `extra` steps above the least.
+    #[inline(always)]
+    fn run_of(
+        &mut self,
+        (spike, turn): (&PresynapticSpike, f64),
+        offset: Step,
+        extra: Step,
+    ) -> &mut Vec<PlacedWeight> {
+        let origin = Origin { delay: self.delays.start + extra, turn, source: spike.source };
+        self.due_in(spike.step.wrapping_add(offset).wrapping_add(origin.delay)).of(origin)
     }
 
     /// Whether any are due in the coming step.
@@ -114,8 +125,8 @@ impl OrderedQueue {
         let mut lists = vec![Vec::<(Step, Origin, f64)>::new(); places.len()];
         for (later, due) in (0..).zip(&self.by_step) {
             for (origin, arrivals) in due.sorted_runs() {
-                for arrival in arrivals.iter().filter(|it| places.contains(&(it.place as usize))) {
-                    lists[arrival.place as usize - places.start].push((later, origin, arrival.weight));
+                for arrival in arrivals.iter().filter(|it| places.contains(&it.place())) {
+                    lists[arrival.place() - places.start].push((later, origin, arrival.weight()));
                 }
             }
         }
@@ -148,7 +159,7 @@ impl OrderedQueue {
             for (at, weight) in weights.into_iter().enumerate() {
                 let (delay, turn, source) =
                     (delays[nth][at], turns.map_or(0.0, |it| it[at]), sources[nth][at]);
-                let arrival = Arrival { place: (first + nth) as u32, weight };
+                let arrival = PlacedWeight::new((first + nth) as u16, weight);
                 self.due_in(steps[nth][at]).of(Origin { delay, turn, source }).push(arrival);
             }
         }
@@ -161,5 +172,25 @@ impl OrderedQueue {
             self.by_step.resize_with(steps as usize + 1, Default::default);
         }
         &mut self.by_step[steps as usize]
+    }
+}
+
+impl PlasticSynapses {
+    /// Takes the weights of the rows in a `scratch` straight to the queue, before the `coming` step. That is all that a rule does
+    /// which [only passes its weight](super::equations::EquationRule::only_passes_its_weight).
+    pub(super) fn pass_on_in_order(&mut self, RowScratch { spikes, rows, .. }: &RowScratch, coming: Step) {
+        let (queue, records) =
+            (self.in_order.as_mut().expect("the receptor is ordered"), &self.table.records);
+        let read = records.words_with(WEIGHT);
+        for parts in rows.batches() {
+            records.prefetch(parts.iter().map(RowPart::synapses));
+            for part in parts {
+                let (spike, offset) = (&spikes[part.spike as usize], self.input_lag.wrapping_sub(coming));
+                match records.placed_weights(part.synapses()) {
+                    Some(row) => queue.run_of((spike, 0.0), offset, 0).extend_from_slice(row),
+                    None => queue.push((spike, 0.0), (part.first..part.first + part.len).map(read), offset),
+                }
+            }
+        }
     }
 }

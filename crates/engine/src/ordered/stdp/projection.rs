@@ -202,6 +202,9 @@ impl PlasticProjection {
         let StdpScratch { common, traces, equations, .. } = scratch;
         match &self.rule {
             Rule::Traces(rule) => self.synapses.take_spikes(rule, targets, (common, traces), pass_on),
+            Rule::Equations(rule) if self.synapses.in_order.is_some() && rule.only_passes_its_weight() => {
+                self.synapses.pass_on_in_order(common, targets.coming)
+            }
             Rule::Equations(rule) => {
                 self.synapses.take_event(rule, (Event::Pre, 0), targets, (common, equations), pass_on)
             }

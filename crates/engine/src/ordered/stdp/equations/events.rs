@@ -145,8 +145,16 @@ impl PlasticSynapses {
                             .compiled
                             .ordered_by
                             .and_then(|it| rule.numbers.column_of(Slot::OfSource(it)));
-                        let turns = turn.map(|number| &*own.columns[number]);
-                        queue.push(batch, (spikes, turns), self.input_lag.wrapping_sub(coming));
+                        for (part, slots) in batch.slots.by_part() {
+                            let turn = turn.map_or(0.0, |number| own.columns[number][slots.start]);
+                            let synapses = batch.words.all[slots.clone()].iter().zip(&batch.weights[slots]);
+                            let synapses = synapses.map(|(&word, &weight)| (word, weight));
+                            queue.push(
+                                (&spikes[part.spike as usize], turn),
+                                synapses,
+                                self.input_lag.wrapping_sub(targets.coming),
+                            );
+                        }
                     }
                     None => self.pass_on(batch, coming, pass_on),
                 }

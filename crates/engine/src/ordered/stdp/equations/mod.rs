@@ -20,7 +20,7 @@ mod validity;
 
 use std::sync::Mutex;
 
-use ranvier_equations::CompiledSynapse;
+use ranvier_equations::{CompiledSynapse, EventRoutines, Slot};
 use ranvier_model::{End, ModelError, NeuronId, Step, SynapseEquations};
 use ranvier_wiring::Listing;
 
@@ -143,6 +143,18 @@ impl EquationRule {
         self.compiled.events.on_post.is_none()
             && self.compiled.target_variables.is_empty()
             && self.numbers.target.is_empty()
+    }
+
+    /// Whether a synapse holds nothing but `w`, and a spike does nothing but pass that on in the order of the sources.
+    pub fn only_passes_its_weight(&self) -> bool {
+        let CompiledSynapse { shared, variables, source_variables, .. } = &self.compiled;
+        let is_idle = |it: &EventRoutines| {
+            it.on_pre.only_gives(Slot::State(0)) && it.passes.step.is_none() && it.passes.periodic.is_empty()
+        };
+        self.is_shared
+            && (self.values(), variables.len(), source_variables.len()) == (1, 1, 0)
+            && self.ignores_targets()
+            && shared.as_ref().is_some_and(|it| is_idle(&it.events))
     }
 
     /// Whether the derivative of another variable reads `w`.
