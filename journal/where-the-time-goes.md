@@ -225,4 +225,54 @@ It works on 18 to 24 machines, whose ranks are in their engines for half of the 
 What rate does the store take from plain uploads, on which the limit of the last save rests? One host has neither the memory nor 32 hosts that are late independently, so it takes the targets' own 32 machines of 8 cores, and the store of 16 small ones.
 The seeds were drawn first: 536090 for `learning.py`, and 190138 for `memory.py`.
 
+These were Zen 4, and each run was made once. A loss was a `SIGSTOP` of a working machine's processes, followed by their end. With the experiments on threads it took 108 core-hours.
+
+| seconds after the launch | long, calm: half | 90% | last | long, a loss at 17 s: half | 90% | last | large, a loss at 75 s | until the 90%, the cores of a working machine |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| the first plan is known | 7.3 | 7.3 | 7.4 | 6.4 | 6.4 | 6.5 | 13.6 | 90% idle |
+| the first step | 7.8 | 7.8 | 7.9 | 6.9 | | | 18 | |
+| a move of neurons ends | 15.1 | 15.2 | 15.2 | 15.5 | | | none | |
+| steps go on after the loss | | | | 23.0 | 23.1 | 23.1 | 91 | |
+| the last step | 25.3 | 25.3 | 25.3 | 31.0 | 31.0 | 31.0 | 241 | 3% stolen. In the large run the engine had 9 to 25%, and spinners most of the rest |
+| the state is uploaded | 30.2 | 32.2 | 32.9 | 35.7 | 37.5 | 39.5 | 43 of 48 GB by 420 s | 97% idle |
+| **the last commit** | 34.0 | 34.1 | **34.1** | 40.4 | 40.6 | **40.8** | none by 420, where we stopped it | |
+| the limit, at this store's rate | | | 7 | | | 9 | 164 | |
+| a rank is in its engine; exchanges; waits | | | 53; 8; 37% | | | 50; 8; 41% | 30; 7; 62% | |
+| one wait: typical, and the slowest 1% | | | 0.49, 6.2 ms | | | 0.53, 17 ms | | |
+
+**The store's own rate.** All 32 machines sent 3.2 GB with `curl`, to the 16 gateways in turn.
+
+| bodies of | side by side on each machine | the first machine was done after | the last | GB/s |
+|---|--:|--:|--:|--:|
+| 16 MB, with their hashes | 4 | 7.6 s | 9.6 s | 0.34 |
+| 16 MB | 1 | 6.7 s | 13.9 s | 0.23 |
+| 4 MB | 8 | 9.0 s | 11.8 s | 0.27 |
+
+One server had a load of 11 to 15 on its two cores, while most were below 2. Ceph spreads the bytes evenly, so its slowest server sets its rate. The large run's save went at 0.25 GB/s, and at 0.31 at best.
+
+**What the table showed, largest first.**
+
+1. **The loss cost the large run 16 s, and then 66 s more.** The lost neurons were dealt to 14 and 16 machines, which tied 25 of them together by short delays. A biological second took 14 s before and 25 s after, to the end: [the bug](bugs/a-loss-tied-most-machines-together.md).
+2. **The save left some machines starving.** The heartbeats of about eight machines lay on the slow server. So [their limit on uploads](limiting-uploads.md) fell to a few hundred kB, while the others kept 64 MB on their way and filled that server's queue.
+   After 180 s one had written 0.2 GB, and others their whole 2.2. A quick part should overrule a late heartbeat, but each write includes two reads of the log's last record, and that lay on the slow server too. This is still open.
+3. **A rank's threads ran for less than half of its time in the engine:** see [a core for each thread](a-core-for-each-thread.md).
+4. **The launch took 6 to 14 s.** Each call on the store cost 45 ms even where the gateway needed 2, which is a delayed acknowledgement, and listings took up to 1.7 s when all machines made them at once.
+5. **The balancer moved neurons in both long runs,** stood still for up to 2.7 s, and gained nothing.
+6. **`halvard-full`** took 21 s a biological second as 32 processes on 24 machines, and 34 s as 1,024 on 14. The spikes were the same.
+
 **A second question,** written before the next machines were borrowed. Do pinned threads, the new heirs, the shorter launch and the mesh for many ranks gain at full size what they gained on a few machines? What is then the largest gap, while there is time to act on it?
+
+The build was fe941612, on another cluster with a sounder store, and it took 66 core-hours. The long target's spikes were those of the runs above.
+
+| | 8f37f271, above | fe941612 |
+|---|--:|--:|
+| the first plan is known after, s | 6.4 to 13.6 | 1.6 to 3.5 |
+| long, calm | 34.1 | 19.7 |
+| long, with a loss | 40.8 | 23.3 |
+| large: s a biological second before a loss, and after it | 14, 25 | 16.5, 17 |
+| large: the standstill for that loss, s | 16, with 4.0 biological seconds to replay | 6, with 2.3 |
+
+- **The large target's steps had gained nothing,** although a quarter of its machines had gained 1.4 times. That led to [one core without a spinner](a-core-for-each-thread.md#one-core-without-a-spinner).
+- Its pace also depends on the plan, which differs from launch to launch with the measured delays. One with 12 machines in a pool took 16.5 s a biological second. One with at most 6 for an area, made for a shorter run, took 11.6.
+- **1,024 processes** took 42 s a biological second at 8f37f271 on this cluster, 39 with a mesh between the machines, and 32.5 with `--placement area` on all 32 machines. 32 processes took 19.7.
+  We first took the 42 s for a regression, because the other cluster had given 34. Only the old build on the same machines showed that it was none.
