@@ -45,6 +45,11 @@ impl DelayHistogram {
         self.total() == 0.0
     }
 
+    /// How many messages it has counted.
+    pub fn total(&self) -> f64 {
+        self.0.iter().take(BUCKETS).map(|&count| f64::from(count)).sum()
+    }
+
     /// The mean delay, or zero if it is empty.
     pub fn mean(&self) -> Duration {
         let sum_us: f64 = zip(0..BUCKETS, &self.0).map(|(at, &count)| middle_us(at) * f64::from(count)).sum();
@@ -60,10 +65,6 @@ impl DelayHistogram {
     fn add_to(&mut self, bucket: usize, count: u32) {
         self.0.resize(self.0.len().max(bucket + 1), 0);
         self.0[bucket] = self.0[bucket].saturating_add(count);
-    }
-
-    fn total(&self) -> f64 {
-        self.0.iter().take(BUCKETS).map(|&count| f64::from(count)).sum()
     }
 
     /// For each bucket, the share of the messages that are in later ones.

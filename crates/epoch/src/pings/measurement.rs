@@ -19,10 +19,13 @@ const ROUND: [Duration; 2] = [Duration::from_millis(25), Duration::from_micros(2
 const LEAST_ROUNDS: u32 = 2;
 /// A network on which a message takes less than this in the mean is quiet, and plans for it need no measured delays.
 const QUIET_MEAN: Duration = Duration::from_micros(250);
+/// It counts as quiet only once each machine has had a part in so many pings, or its time is up. A machine that loses one datagram
+/// in seven is then missed by about one launch in a million.
+const LEAST_QUIET_PINGS: f64 = 88.0;
 /// The least and the most time for which a network is measured while it seems quiet, and the same for any other. Machines take
 /// turns at being late every 20 s or so, and a longer look would tell little more.
 const QUIET: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
-const NOISY: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(3)];
+const NOISY: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 /// Between those bounds it gets this share of the time that the run may lose to late messages. That is reckoned as the delay
 /// of one message in a hundred, once in a usual lookahead between areas. Late messages may have yet to show, so that delay is
 /// taken to be no less than [`LEAST_TAIL`].
@@ -90,7 +93,10 @@ impl Measurement {
             return now - self.began >= NOISY[0];
         }
         let [least, most] = if all.mean() < QUIET_MEAN { QUIET } else { NOISY };
-        now - self.began >= wanted.clamp(least, most)
+        // A ping counts as two delays, and has two machines.
+        let has_few_pings =
+            all.mean() < QUIET_MEAN && all.total() < LEAST_QUIET_PINGS * self.machines.len() as f64;
+        now - self.began >= if has_few_pings { most } else { wanted.clamp(least, most) }
     }
 
     pub(super) fn result(&self) -> MeasuredDelays {

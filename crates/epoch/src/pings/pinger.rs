@@ -13,7 +13,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(4);
 pub(super) const LEASE: Duration = Duration::from_millis(400);
 /// Bounds the memory, whatever requests come.
 const MOST_PINGS: usize = 2000;
-/// A ping that has had no answer for so long counts as a delay of this length, which is about what TCP loses with a packet.
+/// A ping counts as lost once it has had no answer for so long, or a later one has had one. That is taken for a delay of this
+/// length, which is about what TCP loses with a packet.
 const UNANSWERED: Duration = Duration::from_millis(50);
 
 pub(super) struct Pinger {
@@ -94,8 +95,12 @@ impl Pinger {
             histogram.add(there);
             histogram.add(round_trip.saturating_sub(there));
         }
-        let is_overdue = |ping: &&Ping| ping.answer.is_none() && now - ping.sent >= quickest + UNANSWERED;
-        link.pings.iter().filter(is_overdue).for_each(|_| histogram.add(UNANSWERED));
+        let last_answered = link.pings.iter().rfind(|ping| ping.answer.is_some()).map(|ping| ping.sent);
+        let is_lost = |ping: &&Ping| {
+            ping.answer.is_none()
+                && (Some(ping.sent) < last_answered || now - ping.sent >= quickest + UNANSWERED)
+        };
+        link.pings.iter().filter(is_lost).for_each(|_| histogram.add(UNANSWERED));
         histogram
     }
 }
