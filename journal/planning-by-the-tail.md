@@ -1,6 +1,6 @@
 # Planning by the tail of the delays
 
-**Decision.** Before its first plan a run measures the one-way delays between its machines, for 0.05 to 0.5 s on a quiet network and up to 3 s on any other. Each machine gets a distribution of its own.
+**Decision.** Before its first plan a run measures the one-way delays between its machines, for 0.05 to 0.5 s on a quiet network and up to 1 s on any other. Each machine gets a distribution of its own.
 The planner ranks the machines, plans for ever fewer of the least late, and plays each layout through with delays drawn from those distributions. The machines that are left over stand by.
 
 **The problem.** On 32 machines of a cloud the ranks waited for half to three quarters of their time: see [the whole target](the-whole-target.md). A message took 1.2 ms in the median, 6 ms once in a hundred, and 15 once in a thousand.
@@ -138,7 +138,7 @@ But weights that have seen later spikes cannot be saved or moved, and windows, r
 
 ## The rules in numbers
 
-- Before the first plan, each machine pings four others by UDP, with all its cores busy. That takes up to 3 s, or 0.5 s on a quick network. Nothing is measured under MPI, on one host, or for under 2,000 steps.
+- Before the first plan, each machine pings four others by UDP, with all its cores busy. That takes up to 1 s, or 0.5 s on a quick network. Nothing is measured under MPI, on one host, or for under 2,000 steps.
 - Machines stand by only if the others hold the model in three quarters of their memory. A machine that takes part uses all of its ranks.
 
 The run says what it has chosen, and why:
