@@ -89,6 +89,11 @@ impl Intervals {
         self.heartbeat.max(2 * self.poll)
     }
 
+    /// Between two looks for what a whole launch is waiting for, and expects in a moment. Each look is a single call.
+    pub fn poll_of_a_launch(&self) -> Duration {
+        (self.poll / 4).max(SHORTEST_POLL)
+    }
+
     /// The silence after which a direct link counts as down. Two lost hints in a row are not enough.
     pub fn link_down(&self) -> Duration {
         3 * self.hint

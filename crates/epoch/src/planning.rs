@@ -54,7 +54,7 @@ pub(crate) enum Answer {
 pub(crate) struct Planning<'a> {
     network: &'a Arc<Network>,
     settings: &'a Settings,
-    /// It starts with the first question, since most machines never plan.
+    /// It starts when it is first needed, since most machines never plan.
     running: Option<Running>,
 }
 
@@ -70,7 +70,17 @@ impl<'a> Planning<'a> {
     }
 
     pub fn ask(&mut self, question: Question, ranks: &impl LocalRanks) {
-        let (network, &Settings { plan: options, carrier, until, replan, .. }) =
+        _ = self.running(ranks, None).questions.unbounded_send(question);
+    }
+
+    /// Begins with what a run's first plan needs to know of the model, while its machines are still awaited. They are
+    /// taken to be like this `machine`.
+    pub fn prepare(&mut self, machine: Machine, ranks: &impl LocalRanks) {
+        self.running(ranks, Some(machine));
+    }
+
+    fn running(&mut self, ranks: &impl LocalRanks, expected: Option<Machine>) -> &Running {
+        let (network, &Settings { plan: options, carrier, until, replan, machines, .. }) =
             (self.network, self.settings);
         let start = || {
             let ((questions, mut asked), (answered, answers)) = (unbounded(), unbounded());
@@ -80,6 +90,10 @@ impl<'a> Planning<'a> {
                 let new_balancer =
                     || Balancer::new(&network, options, carrier).until(until).replanning(replan);
                 let mut balancer = new_balancer();
+                if let Some(machine) = expected {
+                    // The first question would meet the same panic, and report it.
+                    _ = catch_unwind(AssertUnwindSafe(|| balancer.prepare(&vec![machine; machines])));
+                }
                 while let Some(question) = asked.next().await {
                     let (survey, memory) = (&*survey, memory.as_deref());
                     let mut attempts =
@@ -94,7 +108,7 @@ impl<'a> Planning<'a> {
             }));
             Running { questions, answers, work }
         };
-        _ = self.running.get_or_insert_with(start).questions.unbounded_send(question);
+        self.running.get_or_insert_with(start)
     }
 
     /// Waits for an answer, which may come with a warning. Dropping the future loses nothing.

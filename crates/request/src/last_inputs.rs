@@ -19,7 +19,9 @@ pub async fn last_inputs_within(
     steps: Range<Step>,
 ) -> Result<Vec<(Step, LastInputs)>, Error> {
     let mut found = Vec::new();
-    for end in store.ends_with_inputs(log.run()).await? {
+    // A run without steps has had one end at most, and reading is much cheaper than listing.
+    let ends = if log.committed() == 0 { [0].into() } else { store.ends_with_inputs(log.run()).await? };
+    for end in ends {
         if !steps.contains(&end) || end > log.committed() {
             continue;
         }

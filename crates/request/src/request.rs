@@ -174,6 +174,10 @@ impl RunRequest {
         let Some(ms) = self.duration_ms.filter(|_| !self.is_of_script && (is_own || !self.overwrite)) else {
             return Ok(());
         };
+        // Every machine of a launch comes here, and reading the log takes many more listings.
+        if unless_unreadable(store.has_any_last_inputs().await)? == Some(false) {
+            return Ok(());
+        }
         let Some(log) = unless_unreadable(store.unlisted_summary().await)?.flatten() else { return Ok(()) };
         let mut steps = experiment.steps_without_inputs(&log, step_at(log.header(), ms));
         if let Some(ms) = self.model.at_ms.filter(|_| is_own) {

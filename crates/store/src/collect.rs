@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
+use futures::future::try_join3;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
@@ -73,13 +74,16 @@ impl Store {
     /// Also deletes the orphaned spikes of the `ended` epochs, and recent unfinished writes. It lists only the ends
     /// of those epochs and of the log, so a long run makes it no slower.
     pub async fn collect_recent(&self, log: &LogSummary, ended: &[EndedEpochs]) -> Result<usize> {
-        let mut dead = self.dead_and_orphaned_state(log).await?;
         let epochs = ended.iter().flat_map(|it| it.numbers.clone().map(|number| (number, it.last_step)));
         let listings: Vec<_> =
             epochs.map(|(number, last_step)| self.orphans(log, number, last_step)).collect();
-        dead.extend(stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat().await?);
-        dead.extend(self.dead_temp_files(log, log.records().saturating_sub(RECENT_RECORDS)).await?);
-        let deleted = self.delete_dead(log, dead).await?;
+        let (state, spikes, temp_files) = try_join3(
+            self.dead_and_orphaned_state(log),
+            stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat(),
+            self.dead_temp_files(log, log.records().saturating_sub(RECENT_RECORDS)),
+        )
+        .await?;
+        let deleted = self.delete_dead(log, [state, spikes, temp_files].concat()).await?;
         self.remove_old_state_folders(log).await?;
         Ok(deleted)
     }

@@ -124,6 +124,18 @@ impl Store {
         Ok(names.iter().chain(&copies).filter_map(end_in).collect())
     }
 
+    /// Whether any run of the store has some. Before a run's first epoch that takes a single listing.
+    pub async fn has_any_last_inputs(&self) -> Result<bool> {
+        for folder in
+            self.backend.list("").await?.iter().filter(|it| [PROVENANCE, INPUTS].contains(&it.as_str()))
+        {
+            if self.backend.list(folder).await?.iter().any(|name| name.ends_with(OF_INPUTS)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The files of all those.
     pub(crate) async fn all_last_inputs_twins(&self, run: RunId) -> Result<Vec<Twins>> {
         Ok(self.ends_with_inputs(run).await?.into_iter().map(|end| twins(run, end)).collect())

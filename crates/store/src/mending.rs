@@ -52,7 +52,7 @@ impl Store {
     /// Copies the record that has been written to `key`. If that fails, it is [owed](Store::write_copies).
     pub(crate) async fn keep_copy(&self, key: String, copy_key: String, record: Bytes) {
         self.seen().uncopied.insert(copy_key, (key, record));
-        if self.copies_at_once() {
+        if !self.defers_copies && self.owes_copies() {
             self.write_copies().await;
         }
     }
@@ -64,6 +64,11 @@ impl Store {
             self.keep_copy(key.into(), format!("{key}{COPY_MARK}"), bytes).await;
         }
         Ok(is_created)
+    }
+
+    /// Whether this handle or a clone has written a record whose copy is due.
+    pub fn owes_copies(&self) -> bool {
+        self.copies_at_once() && !self.seen().uncopied.is_empty()
     }
 
     /// A launch leaves the copies alone on a medium where no landmark keeps it from writing them into a backup.

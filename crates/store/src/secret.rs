@@ -12,17 +12,22 @@ impl Store {
     pub async fn secret(&self, run: RunId, fresh: [u8; 32]) -> Result<[u8; 32]> {
         let key = run.name(SECRET);
         // A read is much cheaper than a creation that loses, and all machines but one would lose.
-        let is_absent = match self.read_secret(&key).await {
+        let found = match self.read_secret(&key).await {
             Err(error) if !error.is_transient() && self.is_directory() => {
                 self.backend.put(&key, vec![fresh.to_vec().into()]).await?;
-                false
+                Some(self.existing_secret(&key).await?)
             }
-            found => found?.is_none(),
+            found => found?,
         };
-        if is_absent && self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created {
-            return Ok(fresh);
-        }
-        let found = self.durable_secret(&key).await?;
+        let found = match found {
+            Some(found) => found,
+            None if self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created => {
+                return Ok(fresh);
+            }
+            None => self.existing_secret(&key).await?,
+        };
+        // Another writer may have created it just now.
+        self.backend.make_durable(&key).await?;
         found[..].try_into().map_err(|_| {
             self.unfit(format!("its `{key}` is damaged; `ranvier verify --repair` deletes that file"))
         })
@@ -54,10 +59,7 @@ impl Store {
         Ok(self.backend.get_range(key, 0..33).await?)
     }
 
-    /// Reads one that another writer may have created just now.
-    async fn durable_secret(&self, key: &str) -> Result<Bytes> {
-        let secret = self.read_secret(key).await?.ok_or_else(|| self.vanished(key))?;
-        self.backend.make_durable(key).await?;
-        Ok(secret)
+    async fn existing_secret(&self, key: &str) -> Result<Bytes> {
+        self.read_secret(key).await?.ok_or_else(|| self.vanished(key))
     }
 }

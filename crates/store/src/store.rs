@@ -24,6 +24,8 @@ pub struct Store {
     pub(crate) replaced: Option<RunId>,
     /// Whether its calls fail once their run is retired.
     pub(crate) is_of_a_launch: bool,
+    /// Whether its records' copies wait for a call of [`Store::write_copies`].
+    pub(crate) defers_copies: bool,
     pub(crate) seen: Arc<Mutex<Seen>>,
 }
 
@@ -45,7 +47,8 @@ impl Store {
 
     /// A store on any backend. No other process may use the same `writer` id.
     pub fn new(backend: Arc<dyn Backend>, writer: u64) -> Self {
-        Self { backend, writer, expected: None, replaced: None, is_of_a_launch: false, seen: Arc::default() }
+        let (expected, replaced, is_of_a_launch, defers_copies, seen) = Default::default();
+        Self { backend, writer, expected, replaced, is_of_a_launch, defers_copies, seen }
     }
 
     /// The same store, for a caller that means a certain run, whether that is current or retired.
@@ -72,6 +75,11 @@ impl Store {
     pub fn without_retries(&self) -> Self {
         let backend = self.backend.without_retries().unwrap_or_else(|| self.backend.clone());
         Self { backend, is_of_a_launch: true, ..self.clone() }
+    }
+
+    /// The same store, for a caller that [writes the copies](Store::write_copies) of its records beside its next calls.
+    pub fn deferring_copies(&self) -> Self {
+        Self { defers_copies: true, ..self.clone() }
     }
 
     /// The same store, for a caller that will change the run of this `log`. Nothing of that run is changed through it in a copy

@@ -36,6 +36,8 @@ pub(super) enum CallKind {
     Collect,
     /// Writing a checkpoint of the log.
     Checkpoint,
+    /// Writing the copies of records that are owed.
+    Copy,
     /// Keeping room for a record.
     Reserve,
     /// A self-test of this machine's access to the store.
@@ -54,9 +56,12 @@ impl CallKind {
     fn time_limits(self, intervals: Intervals) -> (Duration, Duration) {
         match self {
             Self::WriteHeartbeat => (intervals.timeouts.store / 4, 2 * intervals.timeouts.store),
-            Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint | Self::Reserve => {
-                (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
-            }
+            Self::Log
+            | Self::ListHeartbeats
+            | Self::ReadHeartbeat(_)
+            | Self::Checkpoint
+            | Self::Copy
+            | Self::Reserve => (intervals.timeouts.store / 2, 4 * intervals.timeouts.store),
             Self::SelfTest | Self::Probe => (intervals.timeouts.store, intervals.timeouts.store),
             Self::Load | Self::Write(_) | Self::Gather | Self::Collect => {
                 (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
@@ -308,6 +313,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
                 CallKind::ReadHeartbeat(_)
                     | CallKind::Collect
                     | CallKind::Checkpoint
+                    | CallKind::Copy
                     | CallKind::Reserve
                     | CallKind::Probe
             )

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join};
 use futures::{FutureExt, Stream, StreamExt};
 use ranvier_store::{FollowedLog, LogSummary, Store, StoreError};
 use tokio::sync::Mutex;
@@ -204,6 +204,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
 
             // A stall shows only as a late round. So rounds stay due at the usual interval while the hints are slowed down.
             let latest = self.hints.next_round.min(now + intervals.hint / intervals.slowdown);
+            let latest = self.protocol.stop_deadline.into_iter().fold(latest, Ord::min);
             let mut arrival = self.next_arrival(&mut interrupts, latest).await?;
             due = Instant::now().min(latest).max(rested);
             loop {
@@ -324,7 +325,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 maintenance.collected = epochs;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
             }
-            Response::Reserved => {}
+            Response::Maintained => {}
             Response::Checkpointed(records, warning) => {
                 maintenance.checkpointed = records;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
@@ -335,6 +336,10 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
 
     fn carry_out_actions(&mut self) {
         self.protocol.leadership.planner.delays.exchange_with(&mut self.hints.pings);
+        let known = &self.protocol.known;
+        if known.leads() && known.log.epoch.is_none() && known.settings.machines > 1 {
+            self.planning.prepare(self.host.capacity, self.ranks);
+        }
         if let Some(question) = self.protocol.leadership.planner.question.take() {
             self.planning.ask(question, self.ranks);
         }
@@ -364,12 +369,13 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         let in_haste = matches!(ending, Ok(Ending::Aborted));
         let joins_again = ending.as_ref().is_err_and(Error::asks_to_join_again);
         let Self { protocol: Protocol { mut known, maintenance, .. }, requests, mut hints, .. } = self;
-        let store = requests.withdraw_heartbeat(&known, joins_again).await;
+        let store = requests.end_calls().await;
         // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
         known.news.written = u64::MAX;
-        hints.send(&known);
-        if known.leads() && !in_haste {
-            requests::finish_maintenance(store, &known, &maintenance).await;
-        }
+        let withdrawing =
+            requests::withdraw_heartbeat(store, &known, joins_again).map(|()| hints.send(&known));
+        let maintaining =
+            (known.leads() && !in_haste).then(|| requests::finish_maintenance(store, &known, &maintenance));
+        join(withdrawing, OptionFuture::from(maintaining)).await;
     }
 }

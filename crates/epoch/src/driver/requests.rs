@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join3, try_join_all};
 use ranvier_store::{
-    BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError, Transfer,
+    BackendError, EncodedPart, FollowedLog, Record, RunId, SavedState, StateReader, Store, StoreError,
+    Transfer,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -20,6 +21,9 @@ const MOST_READS_AT_ONCE: usize = 64;
 
 /// So often the leader looks whether the reserve is still there.
 const TIMEOUTS_BETWEEN_RESERVES: u32 = 4;
+
+/// So soon the copy of a record is tried again.
+const BETWEEN_COPIES: Duration = Duration::from_millis(100);
 
 pub(super) struct Requests<'a> {
     pub store: &'a Store,
@@ -58,8 +62,8 @@ pub(super) enum Response {
     Collected(usize, Option<String>),
     /// The same for a checkpoint of so many records.
     Checkpointed(u64, Option<String>),
-    /// The reserve is there, or will be tried again.
-    Reserved,
+    /// The reserve or the copies are there, or will be tried again.
+    Maintained,
 }
 
 impl<'a> Requests<'a> {
@@ -160,12 +164,19 @@ impl<'a> Requests<'a> {
                     store.read_listed_records(&mut *log).await?;
                     store.check_log_is_complete(&log.summary).await?;
                     test_store(store, &log.summary).await?;
+                    // The machines that have opened a new run have left this to its creator, which may have died.
+                    if log.summary.epoch_with_members().is_none() {
+                        store.safeguard(&log.summary).await?;
+                    }
                 }
                 // A read that failed halfway may have brought records that the decision did not know of.
                 let Some(next) = next.filter(|_| log.records() == seen) else {
                     return store.refresh(&mut *log).await.map(drop);
                 };
                 let (record, outline) = next.after(&log.summary, unix_ms)?;
+                // All machines wait for an epoch, and nobody is told of results by it. So its copy is made beside the work.
+                let store =
+                    if matches!(record, Record::Epoch(_)) { &store.deferring_copies() } else { store };
                 store.append_with_outline(&mut *log, record, outline.as_ref()).await.map(drop)
             };
             let outcome = append.await;
@@ -305,7 +316,7 @@ impl<'a> Requests<'a> {
         }
     }
 
-    /// Collects garbage, writes checkpoints of the log, and keeps the reserve.
+    /// Collects garbage, writes checkpoints of the log and copies of records, and keeps the reserve.
     pub fn maintain(&mut self, Protocol { known, maintenance, .. }: &mut Protocol) {
         let (store, intervals) = (self.store, known.intervals());
         if known.leads()
@@ -353,24 +364,34 @@ impl<'a> Requests<'a> {
         {
             let run = self.run;
             self.calls
-                .start(CallKind::Reserve, store.keep_reserve(run, bytes).map(|_| Ok(Response::Reserved)));
+                .start(CallKind::Reserve, store.keep_reserve(run, bytes).map(|_| Ok(Response::Maintained)));
+        }
+        // A call on the log may be writing them itself.
+        if store.owes_copies()
+            && self.calls.count_running(|kind| kind == CallKind::Log) == 0
+            && self.calls.is_due(CallKind::Copy, BETWEEN_COPIES)
+        {
+            self.calls.start(CallKind::Copy, store.write_copies().map(|()| Ok(Response::Maintained)));
         }
     }
 
     /// Ends all calls, and gives the store back.
-    pub async fn withdraw_heartbeat(self, known: &Knowledge<'_>, joins_again: bool) -> &'a Store {
+    pub async fn end_calls(self) -> &'a Store {
         // A write that is still on its way would undo the deletion of its object.
         self.calls.finish(&[CallKind::WriteHeartbeat, CallKind::Reserve]).await;
-        let (store, run, id) = (self.store, self.run, known.id());
-        _ = if joins_again {
-            set_aside(store, run, id, Some(known.heartbeat.clone())).await
-        } else if known.log.committed >= known.settings.until {
-            withdraw(store, run, id).await
-        } else {
-            sign_off(store, run, id).await
-        };
-        store
+        self.store
     }
+}
+
+pub(super) async fn withdraw_heartbeat(store: &Store, known: &Knowledge<'_>, joins_again: bool) {
+    let (run, id) = (known.log.summary.run(), known.id());
+    _ = if joins_again {
+        set_aside(store, run, id, Some(known.heartbeat.clone())).await
+    } else if known.log.committed >= known.settings.until {
+        withdraw(store, run, id).await
+    } else {
+        sign_off(store, run, id).await
+    };
 }
 
 /// The last round, when the leader leaves. A machine that was paused may have written parts long after its epoch, so

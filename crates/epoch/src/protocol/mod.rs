@@ -50,6 +50,9 @@ use crate::{Epoch, Error, Event, OPEN_END, Timing, address};
 const IS_PAGING: &str = "the machines that are left cannot hold the model, so they page it to a file in TMPDIR until it is saved; \
     that may be slow, and Ctrl-C gives up the steps since the last commit";
 
+/// For so long a large run does not say that it waits for machines. Each new count would be a heartbeat that all of them read.
+const QUIET_GATHERING: Duration = Duration::from_millis(500);
+
 pub(crate) struct Protocol<'a> {
     pub known: Knowledge<'a>,
     pub membership: Membership,
@@ -62,6 +65,7 @@ pub(crate) struct Protocol<'a> {
     last_account: LastAccount,
     /// In which epoch it first heard of a dead end, and when.
     dead_end_heard: Option<(u64, Instant)>,
+    began: Instant,
 }
 
 impl<'a> Protocol<'a> {
@@ -72,6 +76,7 @@ impl<'a> Protocol<'a> {
             maintenance: Maintenance::new(&known.log.summary),
             stop_deadline: None,
             dead_end_heard: None,
+            began: Instant::now(),
             closing_progress: ClosingProgress::default(),
             owed_steps: OwedSteps::default(),
             last_account: LastAccount::new(),
@@ -233,7 +238,12 @@ impl<'a> Protocol<'a> {
         if self.may_stop() {
             return true;
         }
-        self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());
+        let Knowledge { log, settings, .. } = &self.known;
+        let is_gathering_quietly = log.epoch.is_none()
+            && settings.machines >= settings.large_run_machines
+            && self.began.elapsed() < QUIET_GATHERING;
+        self.known
+            .set_waiting(store_trouble, self.leadership.held_up.as_deref().filter(|_| !is_gathering_quietly));
         self.known.publish_links();
         self.known.knock_at_the_silent();
         self.give_account();
@@ -245,8 +255,13 @@ impl<'a> Protocol<'a> {
     pub fn listing_interval(&self) -> Option<Duration> {
         let is_gathering = self.known.leads() && self.leadership.is_epoch_over(&self.known);
         let intervals = self.known.intervals();
-        let interval =
-            if is_gathering && !self.known.is_standalone() { intervals.poll } else { intervals.heartbeat };
+        // The machines of a launch arrive within moments of each other, and one that the leader has missed waits for its own next poll.
+        let is_launching = self.known.launched.elapsed() < intervals.timeouts.store;
+        let interval = match is_gathering && !self.known.is_standalone() {
+            true if is_launching => intervals.poll_of_a_launch(),
+            true => intervals.poll,
+            false => intervals.heartbeat,
+        };
         self.known.watches_everyone().then_some(interval)
     }
 

@@ -28,12 +28,15 @@ fn a_machine_whose_own_quota_has_no_room_for_the_shares_in_its_heartbeat_is_left
     scenario(CLUSTER, async |world| {
         // The next window takes 50 s. The quota has room for its state, and for a heartbeat without its output.
         let machines = running(world, &Settings { window: WindowLength::fixed(1000), ..settings(16) }).await;
-        handicap(world, &machines[1], Handicap::QuotaWithHeartbeats(1750));
+        // The model is so small that some machines have no neurons, and so no output.
+        let state = world.history().await.commits()[0].state.clone();
+        let victim = machines[1..].iter().find(|it| !state.shares[it.index].is_empty()).unwrap();
+        handicap(world, victim, Handicap::QuotaWithHeartbeats(1750));
         assert!(next_epoch(world).await < 90 * SECOND);
         world.pass(world.committed()).await;
         let next = world.epochs().await.remove(1);
         assert_eq!(next.members.len(), 15);
-        assert!(next.members.iter().all(|it| it.process != machines[1].process));
+        assert!(next.members.iter().all(|it| it.process != victim.process));
     });
 }
 

@@ -17,6 +17,7 @@ mod kept_states;
 mod laggards;
 mod large_parts;
 mod large_runs;
+mod launching;
 mod local_ranks;
 mod lopsided;
 mod losses_in_a_row;

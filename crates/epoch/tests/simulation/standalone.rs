@@ -49,16 +49,18 @@ fn nothing_waits_for_a_poll() {
     });
 }
 
-/// A known issue. With the latencies of this seed the last commit lags further behind the steps.
+/// A known issue. With the latencies of some seeds the last commit lags further behind the steps.
 #[test]
 #[should_panic(expected = "a panic at")]
 fn windows_are_saved_side_by_side_when_the_store_is_slower_than_they_are() {
     // Saving a window and committing it take 12 ms on average, and computing it 10.
-    scenario(Physics { store_latency_ms: 5, ..LAPTOP }, async |world| {
-        launch(world, &world.experiment, 3000);
-        world.pass(0).await;
-        assert!(world.pass(2999).await < 1010 * MS);
-    });
+    for seed in 1..=32 {
+        scenario_with(seed, Physics { store_latency_ms: 5, ..LAPTOP }, async |world| {
+            launch(world, &world.experiment, 3000);
+            world.pass(0).await;
+            assert!(world.pass(2999).await < 1010 * MS);
+        });
+    }
 }
 
 #[test]

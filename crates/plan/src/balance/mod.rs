@@ -23,6 +23,7 @@ mod probation;
 mod profile;
 mod regression;
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use ranvier_model::{Network, Step};
@@ -83,6 +84,8 @@ pub struct Balancer<'a> {
     options: Options,
     carrier: Carrier,
     phases: Phases<'a>,
+    /// See [`Costs::estimate`].
+    estimate: OnceCell<Costs>,
     /// The steps that the run has yet to take, as far as is known.
     rest: Range<Step>,
     may_replan: bool,
@@ -100,6 +103,7 @@ impl<'a> Balancer<'a> {
             options,
             carrier,
             phases: Phases::new(network),
+            estimate: OnceCell::new(),
             rest: 0..LONGEST_OUTLOOK,
             may_replan: true,
             history: None,
@@ -116,6 +120,18 @@ impl<'a> Balancer<'a> {
     /// Unless the run `may_replan`, it keeps each plan until a machine comes or goes. So no plan counts on a later move.
     pub fn replanning(self, may_replan: bool) -> Self {
         Self { may_replan, ..self }
+    }
+
+    /// Works out the rates that a first plan for `machines` like these will ask for.
+    pub fn prepare(&self, machines: &[Machine]) {
+        self.estimate();
+        if self.must_last(machines) {
+            self.phases.outlook(self.rest.clone(), None);
+        }
+    }
+
+    fn estimate(&self) -> &Costs {
+        self.estimate.get_or_init(|| Costs::estimate(self.graph.network))
     }
 
     /// The plan with which a run begins. If none is found that fits the `memory`, it is one that does not.
@@ -160,7 +176,7 @@ impl<'a> Balancer<'a> {
             _ => {
                 // Another launch inherits the rates, which belong to the model, and nothing else.
                 let inherited = last.map(|last| Costs::at_rates(last.rates_hz().to_vec()));
-                let costs = inherited.unwrap_or_else(|| Costs::estimate(self.graph.network));
+                let costs = inherited.unwrap_or_else(|| self.estimate().clone());
                 (
                     members.iter().map(|&(machine, _)| machine).collect(),
                     Vec::new(),

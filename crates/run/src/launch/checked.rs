@@ -15,7 +15,7 @@ use ranvier_epoch::{
 use ranvier_model::Network;
 use ranvier_plan::Carrier;
 use ranvier_store::{Downloads, Store};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::Absence;
@@ -29,9 +29,6 @@ use crate::local_ranks::{ListCopies, MpiNode, RankLaunch, RankProcesses};
 use crate::resources::Resources;
 use crate::results::forget_scripts;
 use crate::{Error, check_may_retire};
-
-/// How soon a record that this machine has written gets its copy.
-const COPY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What [`Launch::check`] gives. Nothing has been written yet.
 pub struct CheckedLaunch {
@@ -85,16 +82,7 @@ impl CheckedLaunch {
         let mut own = (RankProcesses::default(), None);
         let (ranks, tested_store) =
             resident.map_or((&mut own.0, &mut own.1), |it| (it.ranks, it.tested_store));
-        let copying = async {
-            loop {
-                sleep(COPY_INTERVAL).await;
-                store.write_copies().await;
-            }
-        };
-        let outcome = tokio::select! {
-            outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids) => outcome,
-            never = copying => never,
-        };
+        let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
         if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
             *tested_store = Some(store.to_string());
         }

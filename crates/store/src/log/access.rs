@@ -192,7 +192,8 @@ impl Store {
         Ok(try_join(self.believe(&runs), header).await?.1)
     }
 
-    async fn header_of(&self, run: RunId) -> Result<RunHeader> {
+    /// Reads the header of a `run`, which need not be current.
+    pub async fn header_of(&self, run: RunId) -> Result<RunHeader> {
         let entry = match self.entry(run, 0).await {
             Ok(Some(entry)) => entry,
             Err(error) if error.is_transient() => return Err(error),

@@ -33,26 +33,34 @@ impl Store {
     ///
     /// If this gives [`StoreError::RunGone`], the header's identity is spent, and the next try needs another.
     pub async fn create_run(&self, header: RunHeader) -> Result<History> {
-        let (run, key, bytes) = (header.id, header_key(header.id), self.encode_header(header));
-        if self.run_id().await?.is_none() {
-            self.backend.put(&key, vec![bytes.clone()]).await?;
-            let begin = |runs: &mut Runs| {
-                if runs.current.is_none_or(|it| Some(it) == self.replaced) && !runs.has(run) {
-                    // After a whole removal, only this handle still knows that the run has been here.
-                    if runs.deleted.contains(&run) || self.seen().begun == Some(run) {
-                        return Err(self.gone());
-                    }
-                    runs.make_current(run);
-                }
-                Ok(())
-            };
-            if self.change_runs(begin).await?.has(run) {
-                self.keep_copy(key, record_copy_key(run, 0), bytes).await;
-            } else {
-                _ = self.backend.delete(&key).await;
-            }
-        }
+        self.begin_run(header).await?;
         self.history().await?.ok_or_else(|| self.gone())
+    }
+
+    /// The same for a caller that will read the log itself. Gives the run that is current then.
+    pub async fn begin_run(&self, header: RunHeader) -> Result<RunId> {
+        let (run, key, bytes) = (header.id, header_key(header.id), self.encode_header(header));
+        if let Some(current) = self.run_id().await? {
+            return Ok(current);
+        }
+        self.backend.put(&key, vec![bytes.clone()]).await?;
+        let begin = |runs: &mut Runs| {
+            if runs.current.is_none_or(|it| Some(it) == self.replaced) && !runs.has(run) {
+                // After a whole removal, only this handle still knows that the run has been here.
+                if runs.deleted.contains(&run) || self.seen().begun == Some(run) {
+                    return Err(self.gone());
+                }
+                runs.make_current(run);
+            }
+            Ok(())
+        };
+        let runs = self.change_runs(begin).await?;
+        if runs.has(run) {
+            self.keep_copy(key, record_copy_key(run, 0), bytes).await;
+        } else {
+            _ = self.backend.delete(&key).await;
+        }
+        runs.current.filter(|&it| Some(it) != self.replaced).ok_or_else(|| self.gone())
     }
 
     /// Records that objects are about to be written for a run that does not exist yet. They become garbage if another run

@@ -17,7 +17,7 @@ use crate::layout::{RUN_LOG, header_key, record_key, record_name};
 use crate::mending::Twins;
 use crate::old::RUN_LOG_FORMAT;
 use crate::seal::{checksum_of, corrected, seal, unseal};
-use crate::{Creation, Result, Store, StoreError};
+use crate::{Creation, Result, RunId, Store, StoreError};
 
 /// The end of a run log. The default is that of an empty one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,6 +105,14 @@ impl Store {
                 None => {}
             }
         }
+    }
+
+    /// The run that the first record has made current, without a listing. Whoever uses it has to [confirm](Store::confirm) it.
+    pub async fn first_run(&self) -> Result<Option<RunId>> {
+        let first = self.get_sealed(&Tip::default().next_key()).await?.and_then(|it| corrected(&it));
+        let Some(first) = first else { return Ok(None) };
+        let runs = self.decode_run_log_entry(Tip::default(), 1, &first)?.runs;
+        self.believe(&runs).await.map(|()| runs.current)
     }
 
     /// What the run log says that names a run which has begun here. `ends` has the last number for each origin.

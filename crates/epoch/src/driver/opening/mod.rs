@@ -1,18 +1,21 @@
 //! Before a machine takes part: it carries out what [`Experiment::choose`] decides, until the store's current run is the one
 //! that it is launched for.
 
+mod creating;
+
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, join, try_join};
+use futures::future::{join, try_join};
 use ranvier_model::RunPast;
-use ranvier_request::{Choice, Error as Refusal, KeptState, Resumption};
-use ranvier_store::{LogSummary, ModelChange, Record, RunHeader, RunId, Store, StoreError};
+use ranvier_request::{Choice, Error as Refusal, Resumption};
+use ranvier_store::{LogSummary, ModelChange, Record, RunId, Store, StoreError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
+use self::creating::MANY_CREATORS;
 use super::calls::{may_pass, test_store, too_slow};
 use super::forking::Forking;
 use crate::heartbeat::{Heartbeat, name_of, withdraw};
@@ -28,8 +31,6 @@ const FIRST_WAVE_MACHINES: u64 = 16;
 /// Testing the store lists the whole log. So if that has more records than this, the first wave of a large run has about one machine.
 const LONG_LOG_RECORDS: u64 = 1024;
 const BETWEEN_WAVES: Duration = Duration::from_millis(200);
-/// From so many machines on, a launch leaves the creation of its run to one of them. Fewer all try it, which saves two writes.
-const MANY_CREATORS: usize = 8;
 
 /// What one launch brings to a store.
 pub(super) struct Opening<'a, S> {
@@ -120,10 +121,12 @@ impl<'a, S> Opening<'a, S> {
         let interval = Intervals::new(self.settings.timeouts, self.settings.machines).heartbeat;
         let announcing = async {
             // The heartbeats of the first wave are enough for that, unless opening takes really long.
-            let mut pause = if self.wave.get() == 0 { QUIET_OPENING } else { interval };
+            let (mut pause, mut is_long) = (QUIET_OPENING, false);
             while timeout(pause, ended.notified()).await.is_err() {
-                _ = timeout(interval, self.announce(heartbeat)).await;
-                pause = interval;
+                if is_long || self.wave.get() == 0 {
+                    _ = timeout(interval, self.announce(heartbeat)).await;
+                }
+                (pause, is_long) = (interval, true);
             }
         };
         join(opening, announcing).await.0
@@ -142,6 +145,8 @@ impl<'a, S> Opening<'a, S> {
         let needs_listing = |log: &LogSummary| {
             if is_large && log.records() > LONG_LOG_RECORDS {
                 self.wave.set(wave(self.host, self.settings, 1));
+            } else if log.epoch_with_members().is_none() && log.header().parent.is_none() {
+                self.set_is_creator(log.run() == self.new_run());
             }
             // A machine that finds nothing left to do will not test the store later.
             self.wave.get() == 0 || log.committed() >= self.settings.until
@@ -210,6 +215,9 @@ impl<'a, S> Opening<'a, S> {
         unreadable: &mut Option<RunId>,
         on_event: &mut dyn FnMut(Event),
     ) -> Result<Opened, Error> {
+        if current.is_none() {
+            *current = self.follow_first_creator().await.map(LogSummary::new);
+        }
         loop {
             match self.next_step(current, *unreadable, on_event).await {
                 Ok(Some(opened)) => return Ok(opened),
@@ -272,6 +280,7 @@ impl<'a, S> Opening<'a, S> {
             }
             choice => choice?,
         };
+        let is_beginning = matches!(choice, Choice::Begin { .. });
         let is_ours = match (choice, &mut *current) {
             (Choice::Resume(resumption), Some(log)) => {
                 return self.join_run(log.clone(), resumption).await.map(Some);
@@ -295,6 +304,10 @@ impl<'a, S> Opening<'a, S> {
         self.may_replace.set(false);
         if is_ours && replaces.is_some() {
             on_event(Event::Retired);
+        }
+        // Its own new run needs no search, and has no checkpoint.
+        if is_ours && is_beginning {
+            *current = Some(LogSummary::new(store.header_of(self.new_run()).await?));
         }
         Ok(None)
     }
@@ -393,63 +406,6 @@ impl<'a, S> Opening<'a, S> {
             ..change
         };
         Ok(store.append(log, Record::Change(change)).await.map(drop)?)
-    }
-
-    /// Whether another machine was creating the run. If so, it returns when that is done or has taken as long as a lost machine may
-    /// be silent. A call that fails here is left for the creation to meet.
-    async fn has_waited_for_creator(&self) -> bool {
-        if !self.may_leave_creation.take() || self.store.mark_as_creator().await.unwrap_or(true) {
-            return false;
-        }
-        let poll = Intervals::new(self.settings.timeouts, self.settings.machines).poll / 2;
-        let creation = async {
-            while self.store.has_creator().await.unwrap_or(false) {
-                tokio::time::sleep(poll).await;
-            }
-        };
-        _ = timeout(self.settings.timeouts.direct, creation).await;
-        true
-    }
-
-    /// Creates the run, unless another launch begins one first. Gives the one that is current then.
-    async fn begin(&self, state: Option<KeptState>, replaces: Option<RunId>) -> Result<RunId, StoreError> {
-        let store = &replaces.map_or_else(|| self.store.clone(), |run| self.store.replacing(run));
-        if !self.is_tested.get() {
-            store.probe().await?;
-            self.is_tested.set(true);
-        }
-        let run = match self.create_with_copies(store, state).await {
-            Ok(run) => run,
-            // Whoever creates the run first deletes the copies that the others are making.
-            Err(error) => store.run_id().await?.ok_or(error)?,
-        };
-        // Garbage only takes room, so the run begins even if it cannot be deleted.
-        let unmarking = (self.settings.machines >= MANY_CREATORS).then(|| store.unmark_creator());
-        _ = join(store.collect_runs(), OptionFuture::from(unmarking)).await;
-        Ok(run)
-    }
-
-    /// Creates the run, once the `store` has its lists and any `state`.
-    async fn create_with_copies(&self, store: &Store, state: Option<KeptState>) -> Result<RunId, StoreError> {
-        let Self { patient_store, experiment, settings, .. } = self;
-        let mut forking = self.forking.lock().await;
-        if let Some(state) = &state
-            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(&state.copy(self.new_run())))
-        {
-            // The names of what was copied are not used again.
-            self.take_another_identity();
-            forking.abandon(store).await;
-            forking.begin_again(state.copy(self.new_run()));
-        }
-        let header = experiment.header(self.new_run());
-        patient_store.keep_lists(header.id, &experiment.network).await?;
-        let Some(state) = state else {
-            return Ok(store.create_run(header).await?.run());
-        };
-        let is_alone = settings.machines == 1 && !settings.spare;
-        let patience = if is_alone { Duration::ZERO } else { 2 * settings.timeouts.store };
-        let forking = forking.get_or_insert_with(|| Forking::new(state.copy(header.id)));
-        Ok(forking.finish(store, RunHeader { parent: state.origin, ..header }, patience).await?.run())
     }
 }
 
