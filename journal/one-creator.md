@@ -19,6 +19,6 @@ So the calls grew with the square of the machines. With a Ceph on a busy host, 3
 | all may create | 3,460; 4,560 | 2.48; 2.52 | 2.74; 2.77 |
 | with the mark | 2,540; 2,610 | 2.01; 1.98 | 2.42; 2.43 |
 
-**What is left.** A machine still makes about 80 calls to open a store, since it reads the runs three times or more, and the 16 of the first wave all test it. The creator's own path has about 45 rounds, which take 0.9 s at those latencies.
+**What was left,** until [the others stopped listing](a-quicker-launch.md). A machine still made about 80 calls to open a store, since it read the runs three times or more, and the 16 of the first wave all tested it. The creator's own path had about 45 rounds, which took 0.9 s at those latencies.
 
 **On real machines it shows no gain.** The leader was known after 2.8 and 3.1 s, against 2.2 to 3.8 before. A launch of 200 machines had its leader after 2.3 s, and we have no figure for that without the mark.
