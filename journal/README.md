@@ -192,6 +192,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Where the other simulator errs](where-the-other-simulator-errs.md)
 - [Workers of a front](workers-of-a-front.md)
 - [Ten doubts about stores, and what became of them](doubts-about-stores.md)
+- [A quicker launch](a-quicker-launch.md)
 
 ### A lab's many runs
 

@@ -1,7 +1,7 @@
 # A quicker launch
 
 **Decision.** In a new store, one of eight or more machines does all that takes a listing: it searches the place, tests it, creates the run and claims the lead. The others read two keys until that is done, and then write one heartbeat.
-Every S3 answer is acknowledged as soon as its head has come. The copy of an epoch's record is written beside the work, and no copy is written twice at once.
+Every S3 answer is acknowledged as soon as its head has come. The copy of an epoch's record is written beside the work, and no timer races a commit for its copy.
 
 **The problem.** On 32 real machines with a Ceph, the first plan came 6.4 to 7.3 s after the launch, and once 13.6 s. That is a quarter of the long target. The leader left 2.5 s after the last commit.
 
@@ -34,6 +34,7 @@ These are 32 machines with a tiny model, so nothing is measured or planned to sp
 | now, likewise | 1.3 | 1.9 (1.7 to 2.7) | 0.96 (0.14 to 1.17) | 1.14 (0.29 to 1.23) | |
 
 With a real Ceph of three members on the same host, all machines knew the plan after 1.4, 1.6 and 1.7 s, against 4.0, 4.1 and 5.8. `ranvier status` took 0.11 s there, against 0.57.
+On the real machines, with only the acknowledgement and the linear check, and a store that was healthier, the first plan came after 2.1 to 2.8 s, and the last commit 0.1 s after the last upload. The rest has not run there.
 The smaller changes were not timed by themselves. Each takes one to three rounds out of the creator's path: it reads no history after creating, writes both copies and the secret in one round, and reads the secret once.
 
 ## What stays safe
@@ -58,6 +59,8 @@ Such a claim also makes any copies that a dead creator has owed. Every machine s
 - **The creator's path** has nine writes and about 25 rounds of reads, which is 0.7 s at these latencies. Each is a check, or follows from one.
 - **Slow writes.** The plan waits for a heartbeat of every machine, and the last commit for one of every worker. So a quarter of all launches and ends lose a second. Shares in datagrams would avoid that, and would make hints more than hints.
 - **With a real model,** add 0.2 to 0.4 s for checking the long target, of which a quarter compiles the same rule for each projection. Then come 0.4 to 1 s of measuring, and the search for a plan, which takes 2 s of CPU for the large target.
-  So on real machines we expect 2 to 2.5 s for the long target, and the aim of 2 s is in doubt. A resumed run still has its first 16 machines test the store.
+  So the aim of 2 s on real machines is in doubt. A resumed run still has its first 16 machines test the store.
+- **Learning on 16 test hosts without delays** was reported to take 1.3 times as long as at 3e61681d, on a busy host. We could not repeat that: with a load of 100 on 32 cores, a biological second of 100,000 neurons took 19.9 s then, 6.2 at 997cd109 and 8.4 before this work, in one run each.
+  The later builds take the host's load for late messages, and work on 5 machines of 16. That would lose if the load then fell, which is our guess at the report. It needs a quiet host.
 
 **Tests.** `crates/epoch/tests/simulation/launching.rs` counts who lists the log and how often all write, and kills the creator at each of its steps. `acknowledging.rs` tests that the socket is found.

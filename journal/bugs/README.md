@@ -120,6 +120,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [`verify` passed a run that was put back, whatever it had lost](verify-passed-a-run-that-was-put-back.md)
 - [`verify` passed a damaged note or record of a launch](verify-passed-a-damaged-note.md)
 - [A stop of coupled neurons dropped its steps after a loss](a-stop-of-coupled-neurons-dropped-its-steps-after-a-loss.md)
+- [A stop whose store was away could take 50 ms more than its 25 s](a-stop-overran-its-25-seconds.md)
 
 ## One run's results for another's, and false reports
 
@@ -708,6 +709,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The two steps of a removal ended with 0 without removing](two-steps-of-a-removal-succeeded-without-removing.md)
 - [A script was refused at a call whose failure it had answered](a-script-was-refused-at-a-call-that-had-failed.md)
 - [A slowdown and a large part lengthened the timeouts that are promised](a-slowdown-lengthened-the-timeouts-that-are-promised.md)
+- [A short run took a lossy network for a quiet one](a-short-run-missed-a-lossy-link.md)
+- [Checking a model took a time that grew with the square of its size](checking-projections-took-quadratic-time.md)
 
 ## Tests that failed now and then
 
