@@ -126,6 +126,22 @@ Renting or buying cannot meet the old deadlines: two machines that cost a fifth 
 - The same backoff for a machine that relapses made 33 moves in 3,000 s, where 20 are allowed.
 - When the challengers have earned their move, a relief that has earned 0.3 of its price goes in its place. Otherwise a smaller share would hide the fault, and the spare would never be called.
 
+**On real processes,** each with a core of its own, on a host with a load of 80 to 120 on 32 cores. Each is one run. Another program takes a share of some cores, and there is a spare for each.
+
+| slow machines | share taken | before: relieved, and the speed afterwards | now |
+|---|---|---|---|
+| 2 of 3 | half | not in 45 s, 0.63 | 5 s, 0.81 |
+| 1 of 3 | a quarter | not in 45 s, 0.76 | 16 s, 0.82 |
+| 2 of 3 | a quarter | not in 45 s, 0.85 | 12 s, 0.87 |
+| 2 of 3, with learning | a quarter | not in 45 s, 0.73 | 18 s, 0.91 |
+
+A machine of three that computed alone and paused for 1.5 s of every 2 was relieved in 4 s, in three runs of three. Before, it was not in 40 s, in two of two.
+
+`slow_machine.py` says little on such a host: calm runs of one model that learns took 86 to 122 s. Over each program's calm run, a machine that pauses cost 1.32 times before and 1.35 now, and one at half speed 1.67 and 1.30.
+In seconds the new runs were no quicker: 124 and 164, and 156 and 158. So **neither aim, 1.5 and 1.25, is shown to be met,** and the second cannot be while such a machine stands by.
+The one that paused was relieved at 17 s where it had been at 10, since the price of a move had risen. A machine that pauses therefore only has to cost the measured part of that price, which was not timed again.
+The revision has not run on real machines.
+
 **Still open.**
 
 - Slow machines that hold the whole of some areas, with no queue for their cores to show, partly pass for dear neurons. Three of four at 0.75 with static synapses kept their neurons, at 1.28 times the time.
