@@ -142,16 +142,16 @@ impl Balancer<'_> {
             _ if !is_dear => return None,
             _ => self.resharing(&case).or(without)?,
         };
-        let price_s = if is_dear { move_s } else { window.move_s };
         // New shares have passed this test by the forecast too, with its margin.
         let times = if laggards.is_empty() { 1.0 } else { REPAYMENT / 2.0 };
         let repays = saving.each_step_s * self.rest.len() as f64 >= times * move_s;
-        laggards.iter().for_each(|&it| probation::begin(&mut plan.machines[it], saving.total_s + price_s));
+        let cost_s = saving.total_s + if is_dear { move_s } else { window.move_s };
+        laggards.iter().for_each(|&it| probation::begin(&mut plan.machines[it], cost_s));
         let proposal = ProposedPlan { laggards, ..ProposedPlan::new(plan, window.steps.end) };
         // If the fault is only a spell, a dear move has to be taken back too. Spells do not stop a machine altogether.
         let has_paused = proposal.laggards.iter().any(|&it| window.quiet_s(it) < saving.since_s);
-        let moves = if is_dear && !has_paused { 2.0 } else { 1.0 };
-        (repays && grounds.hold(saving, moves * price_s, patience)).then_some(proposal)
+        let price_s = if is_dear && !has_paused { 2.0 * move_s } else { window.move_s };
+        (repays && grounds.hold(saving, price_s, patience)).then_some(proposal)
     }
 
     /// How many times as long as at first it waits before it relieves the `suspects`. Each relief raises that, so that a fault
