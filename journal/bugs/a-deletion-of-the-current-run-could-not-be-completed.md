@@ -6,7 +6,7 @@
 
 **Cause.** The run log still named the deleted run as current. The command knew only runs that have files.
 
-**Fix.** The command accepts the run that the run log calls current, and records its deletion. While it cannot, it ends with 1 and says to give it again. So does the message about the doubt.
+**Fix.** The command accepts the run that the run log calls current, and records its deletion. While it cannot, it warns, and says to give it again once there is room. So does each command that meets the doubt.
 
 **Rejected.** Counting a current run without any file as deleted, as is done for retired ones. `verify` would then pass a store whose current run has been purged.
 

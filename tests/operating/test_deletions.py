@@ -191,9 +191,9 @@ def test_the_deletion_of_a_current_run_is_completed_once_there_is_room(lab: Lab,
     retired, current = (json.loads(ranvier(*launch, "--seed", seed))["run_id"] for seed in (1, 2))
     bucket.intercept = lambda method, _key: error(403, "QuotaExceeded") if method == "PUT" else None
     deletion = ["remove", URL, "--current", current]
-    for words in deletion, deletion, ["status", URL]:
+    for words, code in (deletion, 0), (deletion, 0), (["status", URL], 1):
         done = call(*words)
-        assert (done.returncode, f"`ranvier {' '.join(deletion)}` again" in done.stderr) == (1, True)
+        assert (done.returncode, f"`ranvier {' '.join(deletion)}` again" in done.stderr) == (code, True)
     bucket.intercept = lambda _method, _key: None
     ranvier(*deletion)
     assert (retired_in(URL), bucket.count(current)) == ([retired], 0)

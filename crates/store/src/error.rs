@@ -96,17 +96,6 @@ pub enum StoreError {
         /// What the medium said of the first.
         why: String,
     },
-    /// The current run has been deleted without a record, and there are others.
-    #[error(
-        "the files of the run {run} are deleted, but {location} is still too full to record that, so nothing tells which run is \
-         current; give `ranvier remove {location} --current {run}` again once there is room"
-    )]
-    DeletionUnrecorded {
-        /// The directory or URL.
-        location: String,
-        /// Which run it was.
-        run: RunId,
-    },
     /// A run cannot be made current without its header.
     #[error(
         "the run {run} in {location} is being deleted, or has lost its header, so it was not restored; if no deletion is \

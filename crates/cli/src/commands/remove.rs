@@ -67,6 +67,11 @@ async fn delete_named(
 ) -> Result<()> {
     Deletion::prepare(store).await?.carry_out(&runs, consent, activity).await?;
     note(format_args!("deleted {} in {store}", Vec::from_iter(runs.iter().map(RunId::to_string)).join(", ")));
+    if consent == Consent::NamedAsCurrent
+        && let Err(doubt) = store.check_current_is_known(&store.runs().await?)
+    {
+        note(format_args!("warning: the store is still too full to record that, so {doubt}"));
+    }
     Ok(())
 }
 

@@ -87,10 +87,6 @@ impl Store {
                 if !seen.is_in_doubt || seen.headless.is_some_and(|run| doomed.contains(&run)) {
                     unless_full(self.change_runs(record).await)?;
                 }
-                let runs = self.runs().await?;
-                if let Some(run) = runs.headless.filter(|run| runs.is_in_doubt && doomed.contains(run)) {
-                    return Err(StoreError::DeletionUnrecorded { location: self.to_string(), run });
-                }
                 refusals
             }
             Err(error) => return Err(error),

@@ -67,7 +67,7 @@ impl Store {
         }
         let all = Vec::from_iter(runs.all().map(|run| run.to_string())).join(" and ");
         let deletion = runs.headless.map(|run| {
-            format!(". If its current run was deleted while it was full, give `ranvier remove {self} --current {run}` again")
+            format!(". If its current run was deleted while it was full, give `ranvier remove {self} --current {run}` again once there is room")
         });
         Err(self.unfit(format!(
             "it holds the runs {all}, and nothing tells which is current, as when one store is copied over another or \
