@@ -88,6 +88,7 @@ It had withheld 2 to 3% since the machine started, so the short round trip was w
 
 **The spinners took 40% of another user's processor time.** The idle class gives way only within its cgroup, or within its session where the kernel groups by sessions. Between those, a core is shared evenly.
 Three test hosts of 2 cores each ran a quarter of `halvard-small` with played-back delays, in builds that force the spinners on or off. The other program was busy loops on the same 6 cores, for 2 s, in three runs.
+Only the last column has the spinners that yield and the pinned threads, so it does not show the pause by itself.
 
 | cores that the other program got | no spinners | spinners | spinners that pause |
 |---|--:|--:|--:|

@@ -38,6 +38,19 @@ The surplus ranks get at least a tenth of their bin's work. The forecast chooses
 | 1,024, before | 14, 14 | 25.9, 27.5 |
 | 1,024, with the busy area on 8 ranks a machine | 18, 18 | 21.5, 22.5 |
 
+Those are forecasts. A test on 6 cores kept the old layout, so only real machines can time the new one, and they had not when this was written.
+
+**Without the new layout, the aim is missed on real machines.** These are single runs with `--no-replan` on a third cluster, where 32 processes took 19.7 s:
+
+| 1,024 processes | s a biological second |
+|---|--:|
+| 8f37f271, on 14 machines | 42.5 |
+| with the changes of the next section, on 14 | 39 |
+| the same with `--pattern hub` | 41 |
+| that with `--placement area`, on all 32 | 32.5 |
+
+So the forecast underrates what further machines gain, by a fifth or more. We have not found which price is wrong.
+
 ## The cost of a round
 - **A rank that woke its peers lost its core to the first.** Hubs spent a quarter of their time "exchanging", with the other children still asleep. Ranks that take turns are now of the kernel's batch class, which takes no core by waking.
 - **Preparing came before the steps of others.** A rank took its two steps, and went on to prepare the next while three others on its core had yet to step. So the machine's spikes left only when nearly all work of the round was done, and nothing
@@ -69,7 +82,7 @@ The variants were switches in one release build, and ran three times in turn on 
 | with [awake cores](cores-that-stay-awake.md) (not kept) | 49.1, 42.8, 44.1 |
 | those, and a sleep of 50 µs in place of the yield (not kept) | 63.1, 47.7, 48.9 |
 
-Only the yield stands out from the noise there, since each launch begins elsewhere in the recorded delays. We kept the routes because they save three of five hops on each spike's way.
+Only the yield stands out from the noise there, since each launch begins elsewhere in the recorded delays. We kept the routes because they save three of the six hops on a spike's longest way.
 
 **A few ranks that take turns now use a hub too.** On 4 cores, a tenth of the microcircuit took 1.1 to 1.3 s on 8 ranks, against 1.2 to 1.9 with the mesh, and 1.4 to 2.0 against 2.3 to 2.8 on 16. `halvard-small` gained a tenth on 16, and nothing on 8.
 
@@ -78,6 +91,15 @@ Only the yield stands out from the noise there, since each launch begins elsewhe
 ## The regression on 512 ranks
 Times on a shared host differ by more than the regression does. So the builds ran side by side on the same 6 cores, with 96 ranks each, and we compared their processor time.
 997cd109 took 1.14 to 1.16 times that of 3e61681d, and 8f37f271 only 1.05 to 1.08, with as many switches of context. The profiles are flat, and no function accounts for the rest.
+
+**With the changes above it is gone.** Release builds ran four times in turn on 32 quiet cores, with equal digests. These are the seconds of whole runs:
+
+| | 3e61681d | fc68d95c |
+|---|--:|--:|
+| `halvard-small`, 300 ms on 512 ranks | 4.64 to 4.84 | 4.38 to 4.76 |
+| `halvard-medium`, 200 ms on 128 ranks | 3.65 to 3.71 | 3.11 to 3.22 |
+| the same on 32 ranks | 2.11 to 2.23 | 2.20 to 2.22 |
+| the microcircuit, 200 ms on 128 ranks | 1.04 to 1.11 | 0.95 to 1.02 |
 
 ## Tried in vain
 With 16 ranks on a core, a rank's turn takes 100 to 200 µs, where its share of the work takes 22 in a warm cache. These did not change that by more than the noise:
@@ -92,6 +114,7 @@ Direct exchange among 24 ranks on three test hosts took 1.5 times as long as gro
 
 ## What stands in the way
 By the forecast, the busy area's machines and that of the largest area that it feeds each compute for 15 s, against 11 as threads. A tile cannot be drawn in part, and has thousands of neurons where a rank has 2,000 to 8,000.
-On one host, `halvard-medium` still takes 1.75 times as long on 128 ranks as on 32 threads.
+On one host, `halvard-medium` still takes 1.5 times as long on 128 ranks as on 32, and 1.75 times as long as on 32 threads.
+Machines with several ranks also have no awake cores, which a busy host makes dear.
 
 The tests are in `crates/plan/tests/plan/crowding.rs`, and `a_spike_crosses_the_network_once_however_many_ranks_a_machine_has`. The scheduling has only a test of its system call, since its gain is a time.
