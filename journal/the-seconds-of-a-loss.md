@@ -63,6 +63,18 @@ An heir knows what its neurons are going to fire, but its blocks still waited fo
 
 **A wrong guess.** We expected a third, which was the share of idle threads in an old profile. On quiet cores it is a tenth at most. It is a quarter where threads lose their cores, as they do on the targets' machines.
 
+## On real machines again
+
+One run of each target had all of these changes, and others' too.
+
+| | behind, biological s | until the plan, s | from there to the next step, s | the steps afterwards |
+|---|--:|--:|--:|---|
+| large | 2.3 | 1.9 | 4 | as quick as before |
+| long | 7.2 | 1.9 | 4 | |
+
+**In the long run one idle machine replayed all of the lost regions,** for 3.7 s, while 27 waited. Uncut regions were dealt by the heirs' loads, so the one without any got them all.
+Now the planner also tries dealing them evenly. In `a_single_machine_that_stands_by_does_not_replay_several_small_areas_by_itself` that halves the largest share. It should save that run about 2 s, and has not been timed on real machines.
+
 ## What stands in the way
 
 - **The replay uses 3 to 6 machines of 31.** More would have to give their neurons back, and a move costs 2 s on this store, which is all that they would save in a run of 10 s. Helpers that replay within the epoch and send the state to its owner

@@ -128,7 +128,8 @@ impl RunForecaster<'_> {
                 dealings.push(self.deal(orphans.iter().cloned().collect(), heirs, &no_loads_s));
             }
             if (2..=orphans.len()).contains(&heirs.len()) {
-                dealings.push(self.deal_uncut(heirs, &loads_s));
+                // By their loads, a machine that stands by would get all of the spans, and replay them by itself.
+                dealings.extend([&loads_s, &no_loads_s].map(|loads_s| self.deal_uncut(heirs, loads_s)));
             }
             layouts.extend(dealings.into_iter().map(|dealt| self.layout([self.held, &dealt].concat())));
         }

@@ -207,6 +207,22 @@ fn one_that_is_hardly_later_than_some_that_work_does_inherit_light_neurons() {
     assert_eq!([1500, 2000].map(inherits), [true, false]);
 }
 
+#[test]
+fn a_single_machine_that_stands_by_does_not_replay_several_small_areas_by_itself() {
+    const AREAS: usize = 32;
+    let inputs = |it| [(it, it, 1000, 4), ((it + 1) % AREAS, it, 30, 100)];
+    let network = wired("iaf_psc_exp", &[10_000; AREAS], &Vec::from_iter((0..AREAS).flat_map(inputs)));
+    let balancer = Balancer::new(&network, Options::default(), Carrier::Tcp).until(STEPS);
+    let machine = Machine { delays: Some(Delays([1000; 8])), ..machines(1, 1, 8, 8)[0] };
+    let mut before = plan(&network, &[(machine, None); 8], &Unlimited);
+    before.add_idle_machine(machine);
+    let dealt =
+        balancer.plan_after_loss(&survivors(&before, 0), &before, 70_000, 30_000, &Unlimited).unwrap();
+    let count = |plan: &Plan, rank| plan.owned(&network, rank).iter().map(|it| it.len()).sum::<usize>();
+    let inherited = Vec::from_iter((0..8).map(|rank| count(&dealt, rank) - count(&before, rank + 1)));
+    assert!(count(&before, 0) == 40_000 && inherited.iter().all(|&it| it <= 10_000), "{inherited:?}");
+}
+
 /// How many channels of a `plan` bring spikes that are needed within a millisecond.
 fn tight_channels(network: &Network, plan: &Plan) -> usize {
     let inbound = (0..plan.ranks()).flat_map(|rank| plan.routes(network, rank).inbound);
