@@ -145,5 +145,7 @@ The revision has not run on real machines.
 **Still open.**
 
 - Slow machines that hold the whole of some areas, with no queue for their cores to show, partly pass for dear neurons. Three of four at 0.75 with static synapses kept their neurons, at 1.28 times the time.
+- The tests run with one seed of the simulated noise. Ten of them were run with four more, and 4 of those 40 failed. Twice, three slow machines of four got only two spares within 45 s, and the run took 1.2 times as long.
+  Once, machines at half speed were not all replaced by one move in 6 s, and once a noisy run moved three times where two are allowed. The three old deadlines held with all four.
 - A spare is not sent back when the machine that it replaced has served its probation. That would be a move which gains no time.
 - The test that machines with stolen cores stand by from the start went with that measurement, and [the measured delays](planning-by-the-tail.md) cover only part of it.
