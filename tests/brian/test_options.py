@@ -138,6 +138,26 @@ def test_under_a_seed_a_task_has_the_same_numbers_in_any_worker(
     assert len(stores_in(tmp_path / "out")) == 6
 
 
+def test_tasks_differ_although_their_parents_have_one_seed(tmp_path: Path) -> None:
+    text = """
+import multiprocessing
+context = multiprocessing.get_context("fork")
+def draw():
+    return np.random.rand()
+def subject():
+    with context.Pool(1) as pool:
+        for _ in range(2):
+            seed(42)
+            drawn.put(pool.apply(draw))
+drawn = context.SimpleQueue()
+for _ in range(2):
+    (process := context.Process(target=subject)).start()
+    process.join()
+    assert process.exitcode == 0
+print([drawn.get() for _ in range(4)])"""
+    assert len(set(answer_of(tmp_path, text, "--seed", "1"))) == 4
+
+
 def test_workers_with_one_model_and_other_input_may_change_places(tmp_path: Path) -> None:
     text = """
 import multiprocessing

@@ -36,14 +36,14 @@ class RandomNumbers:
         # Whether the present program of this process has set the seed, and has not only inherited it.
         self._is_seeded_here = False
         self._state_apart: Any = None
-        # Whether it runs a task with a key, and how many keys for tasks it has given out since the seed.
+        # Whether it runs a task with a key, and how many keys for tasks it has given out.
         self._is_in_task, self._keys_given = False, 0
         self._numpys_mark: object = object()
 
     def seed(self, seed: int | None) -> None:
         """Do what Brian's `seed` does."""
         self._seed, self._state_apart = secrets.randbits(128) if seed is None else int(seed), None
-        self._is_seeded_here, self.seedings, self._keys_given = True, self.seedings + 1, 0
+        self._is_seeded_here, self.seedings = True, self.seedings + 1
         if not self.is_apart:
             np.random.seed(seed)
         if is_starting():
@@ -66,7 +66,8 @@ class RandomNumbers:
     def key_for_tasks(self) -> list[int]:
         """Return one for the next tasks that a pool is given. It takes none of the script's numbers."""
         self._keys_given += 1
-        return [mixed(word, self._seed, self._programs, self._keys_given) for word in range(4)]
+        place = self._programs, self._keys_given, [] if self._is_in_task else worker_id()
+        return [mixed(word, self._seed, place) for word in range(4)]
 
     def begin_task(self, key: list[int]) -> None:
         """Turn to the numbers of a task, which owe nothing to this worker or to its earlier tasks."""
