@@ -20,3 +20,6 @@ There each call on the store takes over a second, and a new epoch came 33 to 65 
 **Still open,** each with an expected failure there. A hopeless stop in a slowed run gives up after 48 s. And if only writes of over 16 KiB hang, a stop waits for as long as their bytes take at 250 kB/s. Giving up sooner would drop the steps of a stop on a narrow link, which looks the same.
 
 **Cost.** The most overloaded runs have less patience with their machines. 200 machines on 3 cores mostly ran at a factor of 8, and were not measured again.
+
+**Found later,** when a change of the launch shifted the simulation's draws. The first of those tests then failed on about one seed in three. A silence counts only as far as the watcher has looked in the store, and its first look came
+after three hints, which is 6 s at the greatest slowdown. It now comes after three eighths of the timeout at the latest, as it does in any other run. The test passes on all of 12 seeds.

@@ -441,8 +441,11 @@ impl FailureDetector {
         let interval = |peer: &WatchedMachine| {
             let silence = peer.link.silence(now).map(|silence| silence.saturating_sub(peer.allowance));
             let timeout = self.timeouts_of(peer).direct;
-            let first_look =
-                if peer.knock == Knock::Refused { Duration::ZERO } else { self.down_after(peer) };
+            // In a run that has slowed down, the link counts as down only well after the machine should be suspected.
+            let first_look = match peer.knock {
+                Knock::Refused => Duration::ZERO,
+                _ => self.down_after(peer).min(timeout.mul_f64(SHARE_BEFORE_KNOCK)),
+            };
             match silence {
                 // Before it is given up, see whether it is only the link that failed.
                 Some(silence) if (first_look..2 * timeout).contains(&silence) => {
