@@ -33,11 +33,6 @@ CONNECTED = "; S.connect()"
             "index of the linked variable",
         ),
         (
-            "A = Synapses(G, G, on_pre='x += 1'); B = Synapses(G, G, on_post='x += 1'); A.connect(); "
-            "B.connect(); G.run_regularly('x *= 2', when='synapses')",
-            "between other synapses",
-        ),
-        (
             "S = Synapses(G, G, on_pre='x += 1', delay=ms); S.connect(); run(1.5*ms); S.delay = 2*ms",
             "on their way",
         ),

@@ -6,11 +6,13 @@ has to hold, also from one of its steps to the next. Each such pair bounds the d
 shortest stride for which all bounds can be met is found with the algorithm of Bellman and Ford.
 
 All spikes are fired in one phase, and delivered in the next. So the tasks that concern spikes move together.
+Only a static pathway can be *late*: if it has to wait for another task, its synapses get a longer delay.
+
+An addition counts as any other change, since each rounds.
 """
 
 from __future__ import annotations
 
-import contextlib
 from collections import defaultdict
 from collections.abc import Iterator
 from enum import Enum, IntEnum, auto
@@ -43,7 +45,6 @@ class Stage(IntEnum):
 
 class _Use(Enum):
     READ = auto()
-    ADD = auto()
     WRITE = auto()
 
 
@@ -105,18 +106,6 @@ def assign_phases(tasks: list[Task], written: set[Any], prompt: set[str], *, del
         delivers_first: Whether Brian delivers before the thresholds, and so the spikes of its last step.
     """
     accesses = {it: list(_accesses(it, written, prompt)) for it in tasks}
-    # Each addition rounds, so additions too keep their order, unless the engine cannot give them that.
-    strict = {
-        task: [it._replace(use=_Use.WRITE) if it.use is _Use.ADD else it for it in own]
-        for task, own in accesses.items()
-    }
-    with contextlib.suppress(OrderError):
-        return _assign(strict, written, delivers_first=delivers_first)
-    return _assign(accesses, written, delivers_first=delivers_first)
-
-
-def _assign(accesses: dict[Task, list[_Access]], written: set[Any], *, delivers_first: bool) -> Phases:
-    tasks = list(accesses)
 
     def fire_later_by(steps: int) -> tuple[list[_Bound], list[_Bound]]:
         for task in (it for it in tasks if it.kind is Kind.FIRING):
@@ -125,7 +114,7 @@ def _assign(accesses: dict[Task, list[_Access]], written: set[Any], *, delivers_
 
     # No task waits longer than three steps for the one before it.
     within, across = fire_later_by(3 * len(tasks) * delivers_first)
-    _check(tasks, within)
+    _find_late_tasks(tasks, within)
     lowest: dict[Task | None, int] = {None: 0}
     for task, own in accesses.items():
         lowest[_mover(task)] = max(lowest.get(_mover(task), 0), *(-it.steps for it in own))
@@ -149,7 +138,7 @@ def _assign(accesses: dict[Task, list[_Access]], written: set[Any], *, delivers_
 
 def _mover(task: Task) -> Task | None:
     """Return the task itself, or `None` if it moves with the phase of firing."""
-    return None if task.kind in (Kind.FIRING, *DELIVERIES) else task
+    return None if task.kind in (Kind.FIRING, *DELIVERIES) and not task.is_late else task
 
 
 def _bounds(accesses: dict[Task, list[_Access]], written: set[Any]) -> tuple[list[_Bound], list[_Bound]]:
@@ -170,15 +159,18 @@ def _bounds(accesses: dict[Task, list[_Access]], written: set[Any]) -> tuple[lis
     for own_users in users.values():
         for place, (later, other) in enumerate(own_users):
             for earlier, one in own_users[:place]:
-                if one.use is other.use is not _Use.WRITE:
+                if one.use is other.use is _Use.READ:
                     continue
                 across.append(bound(later, other, earlier, one))
                 (across if earlier is later else within).append(bound(earlier, one, later, other))
     return within, across
 
 
-def _check(tasks: list[Task], within: list[_Bound]) -> None:
-    """Raise an error if a task that moves with firing has to wait for another such task."""
+def _find_late_tasks(tasks: list[Task], within: list[_Bound]) -> None:
+    """Mark the static pathways that have to wait, and raise an error if other tasks with spikes have to.
+
+    None can wait for a pause, which has to find either all spikes of a step delivered, or none.
+    """
     onto: dict[Task, list[_Bound]] = defaultdict(list)
     for it in within:
         onto[it.later].append(it)
@@ -186,8 +178,10 @@ def _check(tasks: list[Task], within: list[_Bound]) -> None:
     for task in tasks:
         for earlier, _, gap, array in (it for it in onto[task] if _mover(it.earlier) in after_firing):
             least = after_firing[_mover(earlier)] + gap
-            if _mover(task) is None and least > 0:
-                raise OrderError(earlier, task, array)
+            if task.kind in (Kind.FIRING, *DELIVERIES) and least > 0:
+                if task.kind is not Kind.STATIC or array is None:
+                    raise OrderError(earlier, task, array)
+                task.is_late = True
             after_firing[_mover(task)] = max(after_firing.get(_mover(task), least), least)
 
 
@@ -278,8 +272,7 @@ def _at_a_spike(task: Task, written: set[Any], *, is_prompt: bool) -> Iterator[_
 
 def _changing(task: Task, name: str, steps: int, stage: Stage) -> Iterator[_Access]:
     code = task.codeobj
-    array = code.variables[name]
-    yield _Access(array, _Use.ADD if code.only_adds_to(array) else _Use.WRITE, steps, stage)
+    yield _Access(code.variables[name], _Use.WRITE, steps, stage)
     if name in code.written and (condition := code.condition_of(name)) is not None:
         yield _Access(condition, _Use.READ, steps, stage)
 

@@ -110,11 +110,13 @@ class StaticPathway:
         if self._layer is not None and self._senders.given_spikes.mix_up(*self._ends()):
             problem = "Brian takes a generator's spikes of one step by their times, and two values differ"
             raise refusal(wiring.synapses, problem, "round those times to multiples of dt")
-        ticks = self._timeline.ticks(self._timeline.schedule.fire_phase, self._pathway.clock)
+        schedule = self._timeline.schedule
+        ticks = self._timeline.ticks(schedule.fire_phase, self._pathway.clock)
+        least_delay = 1 + self._pathway.phase - schedule.delivery_phase
         for receptor, weights, chance, rows in self._projections:
             is_rule = self._may_follow_rule() and not _is_list(weights) and not _is_list(rows)
             delays = (is_rule and wiring.drawn_delays(self._pathway)) or (
-                (self._timeline.schedule.stride * wiring.delays(self._pathway) + 1) * model.dt
+                (schedule.stride * wiring.delays(self._pathway) + least_delay) * model.dt
             )
             keys = {"weight": weights, "delay": delays[rows] if _is_list(delays) else delays}
             keys["receptor"], place = receptor, len(model._tree["projections"])

@@ -63,6 +63,7 @@ class Task:
         follows: The task that hands it a spike, or the terms of a sum.
         variable: The name of the array that it gathers or adds to.
         phase: Its place among the engine's steps. See `_phases.py`.
+        is_late: Whether it is a static pathway that takes its spikes after the phase of delivery.
         streams: Those of its random numbers, and of those that its neurons share. See `_streams.py`.
     """
 
@@ -74,6 +75,7 @@ class Task:
     follows: Task | None = None
     variable: str = ""
     phase: int = 0
+    is_late: bool = False
     streams: tuple[range, range] = range(0), range(0)
 
     def __getattr__(self, name: str) -> Any:

@@ -229,15 +229,14 @@ class Translation:
     def _add_synapses(self) -> None:
         """Add the projections. Their receptors act in the order in which they are added."""
         schedule = self._schedule
-        # These are left from an earlier step of Brian than the spikes that arrive with them.
-        for task in schedule.in_engines_order(Kind.ADDITION):
-            wiring = self._wirings[task.synapses.name]
-            senders, synapses = self._population(firing_group(task.runner)), self._population(wiring.synapses)
-            additions = Additions(task, wiring, senders, synapses, self._receptors_of(task.host))
-            self._projections.append((wiring.synapses, additions))
-        for task, wiring in self.pathways:
+        for task in schedule.in_engines_order(Kind.ADDITION, *DELIVERIES):
+            wiring, senders = self._wirings[task.synapses.name], self._population(firing_group(task.runner))
+            if task.kind is Kind.ADDITION:
+                synapses = self._population(wiring.synapses)
+                additions = Additions(task, wiring, senders, synapses, self._receptors_of(task.host))
+                self._projections.append((wiring.synapses, additions))
+                continue
             can_be_in_flight = bool(schedule.scripted or wiring.longest_delay(task))
-            senders = self._population(firing_group(task))
             senders.keeps_spikes |= can_be_in_flight
             if task.kind is Kind.LEARNING:
                 self._add_synapse_model(wiring)

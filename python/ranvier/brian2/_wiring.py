@@ -70,7 +70,8 @@ class Wiring:
     def drawn_delays(self, pathway: Any) -> Distribution | None:
         """Return the distribution of the engine's delays in ms, if the ranks can draw them."""
         schedule, delays = self._schedule, self.distribution_of(pathway.variables["delay"])
-        if not (self.rule and delays and schedule.stride * schedule.period(pathway.clock) == 1):
+        is_as_drawn = schedule.stride * schedule.period(pathway.clock) == 1 and not pathway.is_late
+        if not (self.rule and delays and is_as_drawn):
             return None
         self.rule.delay_grid_s = self.rule.delay_grid_s or schedule.dt
         return delays.mapped(1e3, as_ms(schedule.dt)) if self.rule.delay_grid_s == schedule.dt else None
