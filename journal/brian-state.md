@@ -15,7 +15,7 @@ Brian's automatic names depend on when Python collects garbage. They went into t
 | **Number the objects that are still in use, by age** | Chosen. It gives Brian's own names unless an object has been dropped |
 
 Brian records neither an object's age nor whether its name is automatic, so `_names.py` wraps `Nameable.__init__`. That is one reason to refuse other versions of Brian.
-A store without `out` is never matched with another launch, and keeps Brian's names. Sorting the schedule by the lasting names alone would have changed the result of `v += 1` beside `v *= 2`. So two objects change places only if they commute.
+A store without `out` is never matched with another launch, and keeps Brian's names. Sorting the schedule by the lasting names alone would have changed the result of `v += 1` beside `v *= 2`. So two objects change places only if they commute, [to the last bit](bugs/brian-unnamed-pathways-added-in-another-order.md).
 
 The test translates scripts in three processes, with other hash seeds and other garbage, and compares the models' texts. Its first run found a set that no search had: that of the `(constant over dt)` variables.
 

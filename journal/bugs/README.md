@@ -453,6 +453,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Unfolded synapses in a random order took minutes to build](brian-unfolded-synapses-built-slowly.md)
 - [Under `--seed`, a pool's trials depended on the worker that took them](brian-pool-noise-followed-the-worker.md)
 - [What the Brian device computed depended on the CPU](brian-values-depended-on-the-cpu.md)
+- [Brian's slow synapses added after all other pathways](brian-slow-synapses-added-last.md)
+- [In a loop of Brian trials, unnamed pathways added in another order than in Brian](brian-unnamed-pathways-added-in-another-order.md)
 
 ## Security
 

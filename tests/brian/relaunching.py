@@ -1,6 +1,7 @@
 """Prints digests of the models of random scripts: `python -m tests.brian.relaunching FIRST END LITTER`.
 
 With LITTER above 0, groups and synapses get other automatic names, since garbage holds the first ones.
+Brian's order follows those names, so the script is then run again on the store that it has made without them.
 """
 
 import gc
@@ -13,6 +14,7 @@ from typing import Any
 import brian2
 
 from ranvier.brian2 import RanvierDevice
+from ranvier.brian2._stores import Stores
 
 from .comparing import run_script
 from .coupled_scripts import CoupledScript
@@ -47,10 +49,17 @@ def main() -> None:
         print(nth, hashlib.sha256(tree.encode()).hexdigest())
         return simulate(device, translation, trial)
 
-    RanvierDevice.simulate = show  # type: ignore[assignment]
     gc.disable()
     for nth, text in enumerate(texts):  # noqa: B007
         with tempfile.TemporaryDirectory() as folder:
+            if litter:
+                RanvierDevice.simulate = simulate  # type: ignore[method-assign]
+                run_script("")
+                gc.collect()
+                run_script(text, out=folder)
+                brian2.get_device().close()
+                brian2.get_device().stores = Stores()
+            RanvierDevice.simulate = show  # type: ignore[assignment]
             run_script("")
             gc.collect()
             garbage: list[Any] = [brian2.NeuronGroup(1, "") for _ in range(litter)]

@@ -1,11 +1,13 @@
 """Several pathways and statements change one variable in Brian's order, to the bit."""
 
 from itertools import permutations
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from .comparing import assert_as_in_brian, assert_same, outcome_of
+from .processes import answer_of
 
 SLOW = "on_pre='v += w; w *= 1.01', on_post='w /= 3', delay=dict(post=0.2*ms)"
 GROUPS = """
@@ -77,3 +79,31 @@ def test_synapses_of_a_rule_that_wait_keep_their_delays(delay: str) -> None:
         trace = StateMonitor(G, "v", True, when="end"); run(0.2*ms); run(1*ms)
         seen = [B.delay[0, :]/defaultclock.dt]""")
     np.testing.assert_array_equal(ours["trace.v"].argmax(axis=0), ours["seen[0]"].round())
+
+
+TRIALS = """
+import gc; gc.collect()
+seen = []
+for trial in range(3):
+    P = SpikeGeneratorGroup(1, [0], [0]*ms)
+    G = NeuronGroup(1, "v : 1", threshold="v > 0.6", reset="v = 0")
+    pathways = [Synapses(P, G, on_pre=f"v += {it}") for it in (0.3, 0.2, 0.1)]
+    [it.connect() for it in pathways]
+    M = SpikeMonitor(G); net = Network(P, G, pathways, M); net.run(1*ms)
+    seen.append(int(M.num_spikes))
+print(json.dumps(seen))"""
+
+
+@pytest.mark.parametrize("options", [[], ["--out", "out"], ["--out", "out", "--overwrite"]])
+def test_unnamed_pathways_of_a_loop_add_in_the_order_of_brians_names(
+    options: list[str], tmp_path: Path
+) -> None:
+    assert answer_of(tmp_path, TRIALS, *options) == [1, 0, 1]
+
+
+def test_a_rerun_with_other_automatic_names_keeps_the_order_of_its_store(tmp_path: Path) -> None:
+    litter = "gc.disable(); old = [Synapses(NeuronGroup(1, '')) for _ in 'abc']; old.append(old); del old"
+    shifted = TRIALS.replace("seen = []", f"seen = []; {litter}")
+    assert answer_of(tmp_path, TRIALS, "--out", "out") == [1, 0, 1]
+    assert answer_of(tmp_path, shifted, "--out", "out") == [1, 0, 1]
+    assert answer_of(tmp_path, shifted, "--out", "out", "--overwrite") == [0, 1, 0]

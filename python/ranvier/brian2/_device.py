@@ -209,6 +209,17 @@ class RanvierDevice(RuntimeDevice):
         for pathway in (it for it in network.sorted_objects if isinstance(it, SynapticPathway)):
             fit_delays(pathway)
 
+    def moved_earlier(self) -> list[str] | None:
+        """Return the objects that the next run has to move, or `None` if it takes Brian's order.
+
+        In a worker, Brian's names depend on the tasks that it has had, and a seeded task has to repeat.
+        With `overwrite`, the store may be another script's, whose order means nothing.
+        """
+        if worker_id():
+            return []
+        out = self.build_options.get("out")
+        return self.stores.moved_in_next(out) if out and not self.build_options.get("overwrite") else None
+
     def new_trial(self) -> int:
         """Draw the key for the noise of a run."""
         return NUMBERS.trial(self._of_simulation(self.build_options).get("trial", 0))

@@ -16,13 +16,13 @@ from brian2.core.network import TextReport
 
 from ranvier.brian2._errors import refusal
 from ranvier.brian2._names import age_of, name_objects
-from ranvier.brian2._ordering import in_lasting_order
+from ranvier.brian2._ordering import order_of
 from ranvier.brian2._random import NUMBERS
 from ranvier.brian2._rules import Rule
 from ranvier.brian2._schedule import Position, Schedule
 from ranvier.brian2._segment import Segment
 from ranvier.brian2._state import State
-from ranvier.brian2._stores import Stores
+from ranvier.brian2._stores import Stores, note_moved
 from ranvier.brian2._translation import Translation, check_objects
 from ranvier.brian2._wiring import Wiring
 from ranvier.errors import StoppedError
@@ -51,6 +51,9 @@ class Host(Protocol):
 
     def rule_of(self, synapses: Any) -> Rule | None:
         """Return the rule of a `Synapses` object, if it has one."""
+
+    def moved_earlier(self) -> list[str] | None:
+        """Return the objects that the next run has to move, or `None` if it takes Brian's order."""
 
     def new_trial(self) -> int:
         """Draw the key for the noise of a run."""
@@ -84,6 +87,7 @@ class NetworkRun:
         self._segment: Segment | None = None
         self._state: State | None = None
         self._is_interrupted = False
+        self._moved: list[str] = []
         # The key for the noise of all segments since the last `seed`, once one of them draws.
         self._trial: int | None = None
         self._set_by_script: set[Any] = set()
@@ -101,7 +105,7 @@ class NetworkRun:
         network.before_run(namespace)
         if not objects:
             return
-        objects = in_lasting_order(objects, names)
+        objects, self._moved = order_of(objects, names, self._host.moved_earlier())
         self._schedule = schedule = Schedule(objects, float(self._start), float(end_time), self._wiring_of)
         self._first, self._end = schedule.first, schedule.end
         self._position, self._began = Position(self._first, 0), time.monotonic()
@@ -211,6 +215,7 @@ class NetworkRun:
             return
         if translation.draws and self._trial is None:
             self._trial = host.new_trial()
+        note_moved(translation.model, self._moved)
         segment = Segment(translation, host.simulate(translation, self._trial or 0), is_spread=host.is_spread)
         self._state = state = State(translation, segment)
         self._segment = segment

@@ -10,9 +10,17 @@ from ranvier import _command
 from ranvier._fronts import segments
 from ranvier._tree import to_json
 from ranvier.brian2._workers import worker_id
-from ranvier.errors import DifferentRunError
+from ranvier.errors import DifferentRunError, StoreError
 from ranvier.model import Model
 from ranvier.reading import Run
+
+_BEFORE_MOVED = " in the order "
+
+
+def note_moved(model: Model, moved: list[str]) -> None:
+    """Put into a model's name which objects are moved. `_ordering.py` explains those."""
+    if moved:
+        model._tree["name"] += _BEFORE_MOVED + " ".join(moved)
 
 
 class Stores:
@@ -54,10 +62,10 @@ class Stores:
         if not folder:
             return None
         self._last_suffix = self._suffixes.get(folder, "")
-        number = self._counts[folder]
+        number, segment = self._counts[folder], self._next_segment(folder)
         self._counts[folder] += 1
         if not (worker := worker_id()):
-            self._last = f"{segments.place_of(folder, number)}{self._last_suffix}"
+            self._last = segment
             self._replaces_others = bool(options.get("overwrite")) and not number
             return self._last
         key = [model._tree, options["trial"]]
@@ -67,6 +75,20 @@ class Stores:
             options["overwrite"] = True
         self._last = f"{folder}/worker-{hashlib.sha256(to_json(key).encode()).hexdigest()[:16]}"
         return self._last
+
+    def moved_in_next(self, out: Any) -> list[str] | None:
+        """Return what the main process's next store has noted as moved, or `None` if it shows no run."""
+        folder = _command.location(out).rstrip("/")
+        is_resumed = self._is_undone and self._last and folder == self._folder
+        try:
+            name = Run(str(self._last) if is_resumed else self._next_segment(folder)).model.name
+        except StoreError:
+            # The launch waits for a store that is away, and reports one that is damaged.
+            return None
+        return name.partition(_BEFORE_MOVED)[2].split()
+
+    def _next_segment(self, folder: str) -> str:
+        return f"{segments.place_of(folder, self._counts[folder])}{self._suffixes.get(folder, '')}"
 
     def note_commit(self) -> None:
         """With `overwrite`, retire the other segments of an earlier script once the first is replaced."""
