@@ -455,6 +455,9 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [What the Brian device computed depended on the CPU](brian-values-depended-on-the-cpu.md)
 - [Brian's slow synapses added after all other pathways](brian-slow-synapses-added-last.md)
 - [In a loop of Brian trials, unnamed pathways added in another order than in Brian](brian-unnamed-pathways-added-in-another-order.md)
+- [Under a seed, the noise of an executor's tasks depended on its `chunksize`](brian-executor-noise-followed-its-chunks.md)
+- [A periodic Brian generator left out spikes that Brian makes up for](brian-periodic-generator-skipped-missed-spikes.md)
+- [Two statements of one Brian pathway added in another order](brian-statements-of-a-pathway-added-out-of-order.md)
 
 ## Security
 

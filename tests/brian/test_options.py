@@ -138,6 +138,20 @@ def test_under_a_seed_a_task_has_the_same_numbers_in_any_worker(
     assert len(stores_in(tmp_path / "out")) == 6
 
 
+def test_under_a_seed_the_chunks_of_an_executor_do_not_matter(tmp_path: Path) -> None:
+    text = """
+import concurrent.futures, multiprocessing
+def draw(a, b):
+    return a - b + np.random.rand()
+with concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork")) as pool:
+    seen = list(pool.map(draw, range(1, 5), [1] * 9, chunksize={}))
+    print(json.dumps([*seen, pool.submit(draw, 4, b=0).result()]))"""
+    single, in_threes = (answer_of(tmp_path, text.format(it), "--seed", "1") for it in (1, 3))
+    assert in_threes == single
+    assert [int(it) for it in single] == [0, 1, 2, 3, 4]
+    assert len({round(it % 1, 9) for it in single}) == 5
+
+
 def test_tasks_differ_although_their_parents_have_one_seed(tmp_path: Path) -> None:
     text = """
 import multiprocessing

@@ -81,6 +81,12 @@ def test_synapses_of_a_rule_that_wait_keep_their_delays(delay: str) -> None:
     np.testing.assert_array_equal(ours["trace.v"].argmax(axis=0), ours["seen[0]"].round())
 
 
+@pytest.mark.parametrize("rest", ["", ", on_post='w /= 3', delay=dict(post=0.2*ms)"], ids=["quick", "slow"])
+@pytest.mark.parametrize("code", ["v += w; v += 0.1", "v += 0.3; v += w; v -= 0.1; v += w/7"])
+def test_the_statements_of_a_pathway_that_learns_add_one_by_one(code: str, rest: str) -> None:
+    assert_brians_bits(GROUPS + pathway("A", f"on_pre='{code}; w *= 0.99'{rest}") + RUNS)
+
+
 TRIALS = """
 import gc; gc.collect()
 seen = []

@@ -87,6 +87,11 @@ CONNECTED = "; S.connect()"
             "S = Synapses(P, G, 'w : 1', on_pre='x = w*x + i'); S.connect(); S.w = 'i/2'",
             "by their times",
         ),
+        (
+            "P = SpikeGeneratorGroup(2, [], []*ms); net = Network(P); net.run(1.5*ms); "
+            "P.set_spikes([0, 0, 1], [0.2, 0.4, 0.8]*ms, period=ms); net.run(1*ms)",
+            "several missed spikes",
+        ),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),
         ("set_device('ranvier', start_from='elsewhere')", "store and restore"),

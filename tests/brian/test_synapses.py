@@ -258,3 +258,21 @@ def test_a_generators_spikes_on_their_way_keep_their_order_after_set_spikes(betw
         S = Synapses(P, G, "w : 1", on_pre="v = 0.5*v + w", delay=2*ms); S.connect(); S.w = "1 + i"
         T = Synapses(P, G, on_pre="winner = i + 1", delay=1.5*ms); T.connect()
         run(2*ms); {between}; run(3*ms)""")
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "run(1.4*ms); P.set_spikes([3, 2, 1, 0], [0.1, 0.3, 0.5, 0.7]*ms, period=ms)",
+        "run(0.4*ms); P.set_spikes([3, 2, 1, 0], [0.1, 0.3, 0.5, 0.7]*ms, period=ms)",
+        "run(0.2*ms); P.active = False; run(0.4*ms); P.active = True",
+        "run(0.9*ms); P.active = False; run(0.7*ms); P.active = True",
+        "run(0.2*ms); P.active = False; run(1.4*ms); P.active = True",
+    ],
+)
+def test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does(lines: str) -> None:
+    assert_as_in_brian(f"""
+        P = SpikeGeneratorGroup(4, [2, 1, 0, 3], [0, 0.3, 0.5, 0.7]*ms, period=ms); M = SpikeMonitor(P)
+        G = NeuronGroup(1, "v : 1"); S = Synapses(P, G, on_pre="v = v/2 + i", delay=0.1*ms); S.connect()
+        {lines}
+        run(0.1*ms); run(2*ms)""")

@@ -57,14 +57,14 @@ class Arrivals:
 
 
 class Additions:
-    """The projection for one variable that a pathway from `senders` to unfolded `synapses` adds to."""
+    """The projection for one statement that adds, in a pathway from `senders` to unfolded `synapses`."""
 
     def __init__(
         self, task: Task, wiring: Wiring, senders: Population, synapses: Population, receptors: Receptors
     ) -> None:
         assert task.follows
         self._synapses, self._target, self._neurons = synapses, receptors.population, wiring.neurons(task.end)
-        self._sent = synapses.helper((task.follows, task.variable))
+        self._sent = synapses.helper((task.follows, task.statement))
         self._steps = task.phase - task.follows.phase
         target, array = self._target, task.codeobj.variables[task.variable]
         target.receiving.add(array)

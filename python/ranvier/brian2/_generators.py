@@ -30,15 +30,19 @@ class Generator:
         if (np.diff(ticks) < 0).any():
             problem = "it was given more spikes during a run, and Brian works out their steps before a run"
             raise refusal(group, problem, "call set_spikes between two runs")
+        done = int(self._array("_lastindex")[0])
         if cycle := int(self._array("_period_bins")[0]):
+            # Brian begins the list anew if the last spike that it has fired does not lie behind it.
+            done = done if done and ticks[done - 1] < self._first % cycle else 0
             beginnings = np.arange(self._first // cycle * cycle, end, cycle)
             ticks, neurons = np.add.outer(beginnings, ticks).ravel(), np.tile(neurons, len(beginnings))
-        else:
-            # After a time in which it was not active, Brian's generator makes up for what it has missed.
-            done = self._array("_lastindex")[0]
-            ticks, neurons = np.maximum(ticks[done:], self._first), neurons[done:]
-        is_due = (ticks >= self._first) & (ticks < end)
-        self._ticks, self._neurons = ticks[is_due], neurons[is_due]
+        # In its first step, Brian's generator makes up for what it has missed.
+        ticks, neurons = np.maximum(ticks[done:], self._first), neurons[done:]
+        self._ticks, self._neurons = ticks[ticks < end], neurons[ticks < end]
+        if np.bincount(self._neurons[self._ticks == self._first], minlength=1).max() > 1:
+            problem = "Brian would make up for several missed spikes of one neuron in the run's first step"
+            fix = "call set_spikes just before this run, and begin it at a multiple of any period"
+            raise refusal(group, problem, fix)
         population.given_spikes.add(timeline.index(self._ticks * self._period, phase), self._neurons)
         population.generator = self
 

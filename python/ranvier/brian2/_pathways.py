@@ -30,12 +30,18 @@ def parts_of(pathway: Any, written: set[Any]) -> tuple[dict[str, Code], Code | N
             own.indices[it] in (ends[place], ALL) for it in own.read if own.variables[it] in written
         )
 
+    def adds_after_learning(place: int) -> bool:
+        """A receptor's statements come before those of the synapses, so it cannot run this one."""
+        earlier = (code.variables[code.statements[it].var] for it in places if it < place and it not in local)
+        return any(alone[place].only_adds_to(it) for it in earlier)
+
     local = [it for it in places if is_local(it)]
     if len(local) < len(places):
         # A synapse model adds any expression to its target, and a receptor only multiples of a weight.
         local = [
             it for it in local if not (_is_passed_on(pathway, alone[it]) and _varies(alone[it], written))
         ]
+        local = [it for it in local if not adds_after_learning(it)]
     chosen = {end: [it for it in local if ends[it] == end] for end in dict.fromkeys(ends[it] for it in local)}
     chosen[OWN] = [it for it in places if it not in local]
     parts = {end: code.only(own) for end, own in chosen.items() if own}

@@ -22,6 +22,7 @@ def seed_tasks() -> None:
         setattr(Pool, name, _mapping(getattr(Pool, name), are_tuples=name.startswith("star")))
     apply: Callable[..., Any] = Pool.apply_async
     submit: Callable[..., Any] = ProcessPoolExecutor.submit
+    map_in_chunks: Callable[..., Any] = ProcessPoolExecutor.map
 
     @wraps(apply)
     def apply_async(pool: Pool, func: Any, *arguments: Any, **named: Any) -> Any:
@@ -30,9 +31,20 @@ def seed_tasks() -> None:
 
     @wraps(submit)
     def submit_seeded(pool: ProcessPoolExecutor, function: Any, /, *arguments: Any, **named: Any) -> Any:
+        # `map` submits chunks of tasks that have their keys. The number of chunks must not shift later keys.
+        if isinstance(function, partial) and any(
+            getattr(it, "func", None) is _run_row for it in function.args
+        ):
+            return submit(pool, function, *arguments, **named)
         return submit(pool, _run, NUMBERS.key_for_tasks(), function, 0, *arguments, **named)
 
+    @wraps(map_in_chunks)
+    def map_seeded(pool: ProcessPoolExecutor, fn: Any, *iterables: Iterable[Any], **named: Any) -> Any:
+        task = partial(_run_row, NUMBERS.key_for_tasks(), fn)
+        return map_in_chunks(pool, task, enumerate(zip(*iterables, strict=False)), **named)
+
     Pool.apply_async, ProcessPoolExecutor.submit = apply_async, submit_seeded  # type: ignore[method-assign, assignment]
+    ProcessPoolExecutor.map = map_seeded  # type: ignore[method-assign, assignment]
 
 
 def _mapping(method: Callable[..., Any], *, are_tuples: bool) -> Callable[..., Any]:
@@ -53,3 +65,8 @@ def _run(key: list[int], function: Any, nth: int, /, *arguments: Any, **named: A
 
 def _run_item(key: list[int], function: Any, item: tuple[int, Any]) -> Any:
     return _run(key, function, *item)
+
+
+def _run_row(key: list[int], function: Any, item: tuple[int, tuple[Any, ...]]) -> Any:
+    nth, arguments = item
+    return _run(key, function, nth, *arguments)

@@ -181,7 +181,7 @@ class Population:
             self._values[arrived.text] = choice(gate, number(0), arrived)
         before = dict(self._values)
         temporaries, additions = self._statements(task)
-        for array in (code.variables[it] for it in code.written if it not in additions):
+        for array in (code.variables[it] for it in code.written if not code.is_linked(it, self.group)):
             if array.scalar and code.template == "reset":
                 raise refusal(task, f"a reset changes the shared variable {array.name}", "make it not shared")
             name, where = self._held(array), None if array.scalar else _within(task.group)
@@ -190,8 +190,8 @@ class Population:
         if code.template == "summed_variable":
             sent = self.helper((task, task.target_varname)).text
             self._values[sent] = choice(gate, temporaries["_synaptic_var"], Term(f"previous({sent})"))
-        for name, value in additions.items():
-            amount = self.helper((task, name))
+        for place, value in additions.items():
+            amount = self.helper((task, place))
             self._values[amount.text] = choice(condition, value, number(0))
             self._fires = form("{} or {} != 0", self._fires or 0, amount)
 
@@ -370,13 +370,13 @@ class Population:
         self.program.params[name], self._params[name] = 0, values.astype(np.float64)
         return Term(name, is_whole=values.dtype.kind in "biu")
 
-    def _statements(self, runner: Task) -> tuple[dict[str, Term], dict[str, Term]]:
+    def _statements(self, runner: Task) -> tuple[dict[str, Term], dict[int, Term]]:
         """Apply a task's statements, whether or not it runs in this step.
 
         Returns:
-            Its temporaries, and what unfolded synapses add to the variables of their neurons.
+            Its temporaries, and what unfolded synapses add to their neurons, by the place of the statement.
         """
-        code, additions, first = runner.codeobj, dict[str, Term](), dict(self._values)
+        code, additions, first = runner.codeobj, dict[int, Term](), dict(self._values)
 
         def read(name: str) -> Term:
             if code.is_linked(name, self.group):
@@ -388,10 +388,9 @@ class Population:
             return self._value(code.variables[name], runner)
 
         translator = Translator(runner, self._timeline, self.program, read)
-        for statement in code.statements:
+        for place, statement in enumerate(code.statements):
             if code.is_array(name := statement.var) and code.is_linked(name, self.group):
-                term = translator.right_side(statement)
-                additions[name] = form(f"{{}} {statement.op[0]} {{}}", additions.get(name, 0), term)
+                additions[place] = form(f"0 {statement.op[0]} {{}}", translator.right_side(statement))
                 continue
             value = self.program.named(translator.assigned_by(statement), is_shared=statement.scalar)
             if not code.is_array(statement.var):

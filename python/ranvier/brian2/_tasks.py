@@ -62,6 +62,7 @@ class Task:
         end: Which neurons of a synapse it changes.
         follows: The task that hands it a spike, or the terms of a sum.
         variable: The name of the array that it gathers or adds to.
+        statement: For an addition, the place of its statement in the code.
         phase: Its place among the engine's steps. See `_phases.py`.
         is_late: Whether it is a static pathway that takes its spikes after the phase of delivery.
         streams: Those of its random numbers, and of those that its neurons share. See `_streams.py`.
@@ -74,6 +75,7 @@ class Task:
     end: str = OWN
     follows: Task | None = None
     variable: str = ""
+    statement: int = 0
     phase: int = 0
     is_late: bool = False
     streams: tuple[range, range] = range(0), range(0)
@@ -191,6 +193,6 @@ def _of_pathway(pathway: Any, written: set[Any], *, is_unfolded: bool) -> Iterat
     elif learning:
         yield (arrival := Task(pathway, Kind.ARRIVAL, synapses, learning))
         yield (event := Task(pathway, Kind.STATEMENTS, synapses, learning, follows=arrival))
-        for name in learning.written:
-            if (end := learning.indices[name]) in (SOURCE, TARGET):
-                yield Task(pathway, Kind.ADDITION, group_at(synapses, end), learning, end, event, name)
+        for place, name in enumerate(it.var for it in learning.statements):
+            if learning.is_array(name) and (end := learning.indices[name]) in (SOURCE, TARGET):
+                yield Task(pathway, Kind.ADDITION, group_at(synapses, end), learning, end, event, name, place)
