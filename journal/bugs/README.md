@@ -458,6 +458,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Under a seed, the noise of an executor's tasks depended on its `chunksize`](brian-executor-noise-followed-its-chunks.md)
 - [A periodic Brian generator left out spikes that Brian makes up for](brian-periodic-generator-skipped-missed-spikes.md)
 - [Two statements of one Brian pathway added in another order](brian-statements-of-a-pathway-added-out-of-order.md)
+- [A Brian generator dropped a neuron's second spike of one step](brian-generator-dropped-a-second-spike.md)
 
 ## Security
 

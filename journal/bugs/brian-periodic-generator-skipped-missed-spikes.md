@@ -6,6 +6,6 @@
 
 **Cause.** Brian fires all spikes from its `_lastindex` up to the present step. The device followed that index only without a period.
 
-**Fix.** One rule for both: the spikes from the index on are due, in the first step at the earliest. With a period, the index goes back to 0 where Brian's does. A neuron that would fire twice in that step is refused, also without a period. A neuron of the engine fires once in a step, and Brian's own modes count such spikes differently.
+**Fix.** One rule for both: the spikes from the index on are due, in the first step at the earliest. With a period, the index goes back to 0 where Brian's does. A neuron that would fire twice in that step is [refused](brian-generator-dropped-a-second-spike.md).
 
-**Test.** `test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does` in `tests/brian/test_synapses.py`, and the case "several missed spikes" in `tests/brian/test_refusals.py`.
+**Test.** `test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does` in `tests/brian/test_synapses.py`, and the case "missed spikes" in `tests/brian/test_refusals.py`.

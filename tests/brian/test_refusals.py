@@ -90,7 +90,11 @@ CONNECTED = "; S.connect()"
         (
             "P = SpikeGeneratorGroup(2, [], []*ms); net = Network(P); net.run(1.5*ms); "
             "P.set_spikes([0, 0, 1], [0.2, 0.4, 0.8]*ms, period=ms); net.run(1*ms)",
-            "several missed spikes",
+            "missed spikes",
+        ),
+        (
+            "P = SpikeGeneratorGroup(3, [1, 0, 1], [1.01, 1.03, 1.05]*ms)",
+            "neuron 1 would fire twice in the step at 1 ms",
         ),
         ("run(1*ms, profile=True)", "profile"),
         ("device.insert_code('main', '')", "C\\+\\+"),

@@ -39,10 +39,7 @@ class Generator:
         # In its first step, Brian's generator makes up for what it has missed.
         ticks, neurons = np.maximum(ticks[done:], self._first), neurons[done:]
         self._ticks, self._neurons = ticks[ticks < end], neurons[ticks < end]
-        if np.bincount(self._neurons[self._ticks == self._first], minlength=1).max() > 1:
-            problem = "Brian would make up for several missed spikes of one neuron in the run's first step"
-            fix = "call set_spikes just before this run, and begin it at a multiple of any period"
-            raise refusal(group, problem, fix)
+        self._refuse_double_spikes()
         population.given_spikes.add(timeline.index(self._ticks * self._period, phase), self._neurons)
         population.generator = self
 
@@ -64,6 +61,20 @@ class Generator:
             space[: len(fired)], space[-1] = fired, len(fired)
             done = np.searchsorted(self._array("_timebins"), last % cycle if cycle else last, "right")
             self._array("_lastindex")[0] = done
+
+    def _refuse_double_spikes(self) -> None:
+        """A neuron of the engine fires once in a step. Brian checks only spikes that follow each other."""
+        size = len(self._group)
+        keys = np.sort(self._ticks * size + self._neurons)
+        if len(doubles := keys[1:][keys[1:] == keys[:-1]]):
+            tick, neuron = divmod(int(doubles[0]), size)
+            time_ms = 1e3 * tick * self._group.clock.dt_
+            problem = f"its neuron {neuron} would fire twice in the step at {time_ms:.12g} ms"
+            fix = "keep one spike of a neuron in each step, or take a shorter dt"
+            if tick == self._first:
+                problem += ", where Brian also makes up for any missed spikes"
+                fix += ". None is missed after set_spikes, in a run that begins at a multiple of any period"
+            raise refusal(self._group, problem, fix)
 
     def _array(self, name: str) -> Any:
         return self._group.variables[name].get_value()
