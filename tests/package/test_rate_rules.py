@@ -152,3 +152,34 @@ def test_scripts_with_any_rules_get_from_one_store_what_each_gets_from_its_own(s
         rules = draw.choice([None, 60, 120, 250]), draw.choice([None, 85, 170, 340, 1000])
         steps = [draw.choice(["run", "advance"]) for _ in currents]
         assert script("shared", *rules, steps) == script(f"own-{index}", *rules, steps)
+
+
+@pytest.mark.parametrize("answer", [None, "run", "advance"])
+@pytest.mark.parametrize("current_end", [100, 200], ids=["at the call", "within the call"])
+def test_a_script_hears_of_a_runaway_in_a_run_that_its_launch_would_restore(
+    current_end: float, answer: str | None
+) -> None:
+    """The burst is in the second stretch of the second call, long before the retired run ends."""
+
+    def script(store: str, limit: float) -> list[object]:
+        model = bursting(210, 290, rate_limit=limit)
+        with rv.Simulation(model, store, overwrite=True, window=100, **QUIET) as simulation:
+            simulation.run(100)
+            seen: list[object] = [verdict(lambda: simulation.run(400)), simulation.time]
+            if seen[0] and answer:
+                getattr(simulation, answer)(200)
+            model.set("rate_limit", 1000)
+            simulation.run(100)
+        return [*seen, simulation.time, simulation.results.digest]
+
+    assert script("used", 500)[:2] == ["", 500]
+    rv.run(bursting(0, 1), "used", 10, overwrite=True, **QUIET)
+    # Unlike `run`, `advance` does not bring the long run back.
+    model = bursting(210, 290, rate_limit=500)
+    with rv.Simulation(model, "used", overwrite=True, window=100, **QUIET) as simulation:
+        simulation.advance(100)
+    rv.run(model, "used", current_end, window=100, **QUIET)
+    assert rv.open("used").committed == current_end
+    expected = script("new", 60)
+    assert "ending at 300 ms" in str(expected[0])
+    assert script("used", 60) == expected

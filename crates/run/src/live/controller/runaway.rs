@@ -45,6 +45,8 @@ impl Controller {
         error.map_or(Ok(()), Err)
     }
 
+    /// Asks each run from which the call could get its steps. A launch that restores a retired run judges only its last commit.
+    ///
     /// If the call keeps the steps of a runaway that only a retired run has, that becomes the `current` one.
     async fn stored_verdict(
         &mut self,
@@ -53,7 +55,7 @@ impl Controller {
         ends_launch: bool,
     ) -> Result<Option<Runaway>, Error> {
         let (step, store) = (self.step(), self.asked.store.clone());
-        let is_at_start = step == self.asked.start;
+        let (is_at_start, may_restore) = (step == self.asked.start, self.asked.options.request.overwrite);
         let mut history = None;
         if let Some(past) = current.as_mut() {
             if let Some(runaway) = self.unanswered_runaway(&past.store, &past.history).await? {
@@ -64,12 +66,18 @@ impl Controller {
             if let Some(runaway) = &verdict {
                 self.note_own_steps(past, runaway.step);
             }
-            if verdict.is_some() || differences.is_empty() {
+            if verdict.is_some() || reached == until || differences.is_empty() && !may_restore {
                 return Ok(verdict);
             }
             history = Some(store.fingerprint(&past.history, step).await?);
         } else if !is_at_start {
-            return self.runaway_at_end().await;
+            let verdict = self.runaway_at_end().await?;
+            let Some(run) = self.run_id().filter(|_| verdict.is_none() && may_restore) else {
+                return Ok(verdict);
+            };
+            let own = store.of_run(run);
+            let Ok(log) = own.existing_summary().await else { return Ok(None) };
+            history = Some(own.fingerprint(&log, step).await?);
         }
         // Whatever is wrong with a store or with a retired run is for a launch to say.
         let Ok(runs) = store.runs().await else { return Ok(None) };
