@@ -717,6 +717,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A slowdown and a large part lengthened the timeouts that are promised](a-slowdown-lengthened-the-timeouts-that-are-promised.md)
 - [A short run took a lossy network for a quiet one](a-short-run-missed-a-lossy-link.md)
 - [Checking a model took a time that grew with the square of its size](checking-projections-took-quadratic-time.md)
+- [A restored run hid a runaway from a script](a-restored-run-hid-a-runaway.md)
 
 ## Tests that failed now and then
 
