@@ -1,5 +1,7 @@
 """A copy of a live run that another tool has made is a run."""
 
+import contextlib
+import functools
 import itertools
 import json
 import shutil
@@ -118,3 +120,24 @@ def test_a_backup_that_is_unpacked_over_a_killed_deletion_is_named_and_left_whol
     shutil.rmtree("store/run-log")
     ranvier("restore", "store", name)
     assert ranvier("spikes", "store") == spikes
+
+
+def test_a_backup_whose_log_was_copied_while_the_run_committed_resumes(lab: Lab) -> None:
+    """The run is never paused, and commits between any two folders."""
+    machine = lab.launch(pair(20), "--window", 100, "--timeout", 600)
+    lab.wait_for(lab.committed)
+    for name in [*LOG, "state", "spikes", "log-copies"]:
+        before = lab.committed()
+        for file in sorted((lab.store / name).rglob("*")):
+            target = Path("backup", file.relative_to(lab.store))
+            target.parent.mkdir(parents=True, exist_ok=True)
+            if file.is_file() and "~" not in file.name:
+                with contextlib.suppress(FileNotFoundError):
+                    shutil.copyfile(file, target)
+        lab.wait_for(functools.partial(lambda step: lab.committed() > step, before))
+    machine.kill()
+    end_ms = lab.committed() / 10 + 200
+    expected = lab.run(pair(20), duration_ms=end_ms)["spike_digest"]
+    lab.store = Path("backup")
+    assert lab.run(pair(20), duration_ms=end_ms)["spike_digest"] == expected
+    assert call("verify", "backup").stderr == ""

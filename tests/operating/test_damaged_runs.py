@@ -128,6 +128,7 @@ def test_verify_names_a_damaged_note_or_record_of_a_launch(lab: Lab, name: str) 
     file.write_bytes(b"")
     assert "no repair mends them" in call("verify", "store", "--repair").stderr
     if name == "note-1":
+        assert "this note is damaged" in ranvier("status", "store")
         ranvier("note", "store", "figure 2")
     else:
         file.unlink()

@@ -84,9 +84,8 @@ impl ChosenWeights {
 
     /// The same after `inputs` that a controller has spelt, or else after those that the store has for its end.
     fn after(&self, py: Python, inputs: Option<&str>) -> Result<Self> {
-        let stored = async || {
-            Ok(Store::open(&self.location)?.last_inputs(self.log.run(), self.log.committed()).await?)
-        };
+        let stored =
+            async || Ok(Store::open(&self.location)?.last_inputs(&self.log, self.log.committed()).await?);
         Ok(Self {
             inputs: inputs.map_or_else(|| wait(py, stored), crate::controller::parsed)?,
             ..self.clone()

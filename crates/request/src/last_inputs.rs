@@ -25,7 +25,7 @@ pub async fn last_inputs_within(
         if !steps.contains(&end) || end > log.committed() {
             continue;
         }
-        let mut last = store.all_last_inputs(log.run(), end).await?;
+        let mut last = store.all_last_inputs(log, end).await?;
         if end < log.committed() && !last.is_empty() {
             last = gone_on_with(store, log, end, last).await?;
         }

@@ -86,7 +86,7 @@ impl Parent {
                 "its script has not ended it; let that finish, or name a time, as in {location}@{}",
                 ms(log.committed())
             ),
-            [end] if !self.store.last_inputs(log.run(), end).await?.is_empty() => format!(
+            [end] if !self.store.last_inputs(&log, end).await?.is_empty() => format!(
                 "its script has given it weights or spikes after its last step, and a fork gets those only with the \
                  next; take one more, or fork from the simulation's results, or without them from {location}@{}",
                 ms(end)
@@ -222,7 +222,7 @@ impl Parent {
             )));
         }
         let is_at_last_end = passed.is_none() && log.is_finished() && log.committed() == step;
-        if is_at_last_end && self.store.last_inputs(log.run(), step).await?.is_empty() {
+        if is_at_last_end && self.store.last_inputs(&log, step).await?.is_empty() {
             return Ok(None);
         }
         let advice = format!("to go on with the fork that is there, name {location}@{}", ms(step));

@@ -35,6 +35,9 @@ pub enum Error {
     /// A machine that had taken part has repaired the run, and has to join it as a new one. Only under MPI does the user see this.
     #[error("the missing state has been computed again, so give the same command once more")]
     BeginAnew,
+    /// A launch has put records back, so it has to read its request anew.
+    #[error("the end of the log has been put back from its copies, so give the same command once more")]
+    LogIsMended,
     /// An MPI job cannot replace what it has lost.
     #[error("{0}; that ends an MPI job, and the same command resumes")]
     Job(String),

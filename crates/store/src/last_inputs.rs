@@ -16,8 +16,7 @@ use crate::seal::{seal, unseal};
 use crate::{BackendError, LogSummary, Result, RunId, Store};
 
 /// All that a script has given its run after the last step.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
+#[derive(Clone, Debug, Default)]
 pub struct LastInputs {
     /// The variables, the weights and the spikes.
     pub inputs: RunInputs,
@@ -25,30 +24,26 @@ pub struct LastInputs {
     pub model: Option<Value>,
 }
 
-/// Up to format 5 there was never a model.
+/// The epoch that has committed the step before some last inputs. A backup of a live run can have the inputs without that commit,
+/// and then reaches the same step in another epoch.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Committer {
+    epoch: u64,
+    leader: String,
+}
+
+/// Up to format 5 there was never a model, and up to format 6 never a committer.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Stored {
-    WithModel { inputs: RunInputs, model: Value },
+    Full {
+        inputs: RunInputs,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        model: Option<Value>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        follows: Option<Committer>,
+    },
     Alone(RunInputs),
-}
-
-impl From<Stored> for LastInputs {
-    fn from(stored: Stored) -> Self {
-        match stored {
-            Stored::WithModel { inputs, model } => Self { inputs, model: Some(model) },
-            Stored::Alone(inputs) => Self { inputs, model: None },
-        }
-    }
-}
-
-impl From<LastInputs> for Stored {
-    fn from(LastInputs { inputs, model }: LastInputs) -> Self {
-        match model {
-            Some(model) => Self::WithModel { inputs, model },
-            None => Self::Alone(inputs),
-        }
-    }
 }
 
 impl LastInputs {
@@ -71,7 +66,7 @@ impl LastInputs {
 
 impl Store {
     /// Keeps what a script has given a `run` at this `end`. That replaces what an earlier script has given, unless it is only
-    /// the first of that, and the script is not known to be `complete`. The run may be a draft.
+    /// the first of that, and the script is not known to be `complete`.
     pub async fn keep_last_inputs(
         &self,
         run: RunId,
@@ -80,32 +75,75 @@ impl Store {
         complete: bool,
     ) -> Result<()> {
         let last = LastInputs { inputs: last.inputs.inherited(), ..last };
-        let is_kept = self
-            .all_last_inputs(run, end)
+        if last.is_empty() && (!complete || self.best_of(&twins(run, end)).await?.is_none()) {
+            return Ok(());
+        }
+        let store = self.of_run(run);
+        let log = store.existing_summary().await?;
+        let is_kept = store
+            .all_last_inputs(&log, end)
             .await
             .is_ok_and(|kept| kept.starts_with(&last) && (!complete || last.starts_with(&kept)));
-        if !is_kept {
-            let sealed = seal(&last);
-            for key in twins(run, end).keys {
-                self.backend.put(&key, vec![sealed.clone()]).await?;
-            }
+        if is_kept {
+            Ok(())
+        } else {
+            self.put_last_inputs(run, end, last, store.committer(&log, end).await?).await
+        }
+    }
+
+    /// Gives the `draft` of a run the `last` inputs that another run has at this `end`.
+    pub async fn copy_last_inputs(&self, draft: RunId, end: Step, last: LastInputs) -> Result<()> {
+        self.put_last_inputs(draft, end, LastInputs { inputs: last.inputs.inherited(), ..last }, None).await
+    }
+
+    async fn put_last_inputs(
+        &self,
+        run: RunId,
+        end: Step,
+        LastInputs { inputs, model }: LastInputs,
+        follows: Option<Committer>,
+    ) -> Result<()> {
+        let sealed = seal(&Stored::Full { inputs, model, follows });
+        for key in twins(run, end).keys {
+            self.backend.put(&key, vec![sealed.clone()]).await?;
         }
         Ok(())
     }
 
-    /// What has been kept so.
-    pub async fn all_last_inputs(&self, run: RunId, end: Step) -> Result<LastInputs> {
-        let kept = self.best_of(&twins(run, end)).await?;
+    /// What has been kept so, unless it follows a commit that `log` does not have.
+    pub async fn all_last_inputs(&self, log: &LogSummary, end: Step) -> Result<LastInputs> {
+        let kept = self.best_of(&twins(log.run(), end)).await?;
         let Some((key, bytes)) = kept else { return Ok(LastInputs::default()) };
-        unseal(&bytes).map_err(|why| {
-            BackendError::Permanent(format!("{key} {why}; run the script again, which writes it anew")).into()
+        let stored = unseal(&bytes).map_err(|why| {
+            BackendError::Permanent(format!("{key} {why}; run the script again, which writes it anew"))
+        })?;
+        Ok(match stored {
+            Stored::Alone(inputs) => LastInputs { inputs, model: None },
+            Stored::Full { follows, .. }
+                if follows.is_some() && follows != self.committer(log, end).await? =>
+            {
+                LastInputs::default()
+            }
+            Stored::Full { inputs, model, .. } => LastInputs { inputs, model },
         })
+    }
+
+    /// That of the step `end`, if `log` has committed it.
+    async fn committer(&self, log: &LogSummary, end: Step) -> Result<Option<Committer>> {
+        if end <= log.header().start() || end > log.committed() {
+            return Ok(None);
+        }
+        let number = match log.last_commit().filter(|last| last.end() == end) {
+            Some(last) => last.epoch,
+            None => self.commits(log, end - 1..end).await?.pop().map_or(0, |commit| commit.epoch),
+        };
+        Ok(self.epoch(log, number).await?.map(|it| Committer { epoch: it.number, leader: it.leader }))
     }
 
     /// The network of any model that a script has left the run of `log` with. Only that model names its newest connection lists.
     /// Last inputs that cannot be read give none, and [`Store::verify`] reports those by themselves.
     pub async fn last_network(&self, log: &LogSummary) -> Result<Option<Network>> {
-        let model = match self.all_last_inputs(log.run(), log.committed()).await {
+        let model = match self.all_last_inputs(log, log.committed()).await {
             Err(error) if error.is_transient() => return Err(error),
             last => last.ok().and_then(|last| last.model),
         };
@@ -113,15 +151,14 @@ impl Store {
     }
 
     /// Only the weights and the spikes among that.
-    pub async fn last_inputs(&self, run: RunId, end: Step) -> Result<RunInputs> {
-        Ok(self.all_last_inputs(run, end).await?.inputs.without_variables())
+    pub async fn last_inputs(&self, log: &LogSummary, end: Step) -> Result<RunInputs> {
+        Ok(self.all_last_inputs(log, end).await?.inputs.without_variables())
     }
 
     /// The ends for which any have been kept.
     pub async fn ends_with_inputs(&self, run: RunId) -> Result<BTreeSet<Step>> {
         let (names, copies) = try_join(self.names_of(run, PROVENANCE), self.names_of(run, INPUTS)).await?;
-        let end_in = |name: &String| bare(name).strip_suffix(OF_INPUTS)?.strip_prefix(MARK)?.parse().ok();
-        Ok(names.iter().chain(&copies).filter_map(end_in).collect())
+        Ok(names.iter().chain(&copies).filter_map(|name| end_of_last_inputs(name)).collect())
     }
 
     /// Whether any run of the store has some. Before a run's first epoch that takes a single listing.
@@ -140,6 +177,11 @@ impl Store {
     pub(crate) async fn all_last_inputs_twins(&self, run: RunId) -> Result<Vec<Twins>> {
         Ok(self.ends_with_inputs(run).await?.into_iter().map(|end| twins(run, end)).collect())
     }
+}
+
+/// The end whose last inputs a file of this name holds.
+pub(crate) fn end_of_last_inputs(name: &str) -> Option<Step> {
+    bare(name).strip_suffix(OF_INPUTS)?.strip_prefix(MARK)?.parse().ok()
 }
 
 /// The two files with the inputs at this `end`. No record names them, so only the second shows a loss of the first.

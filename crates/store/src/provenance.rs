@@ -87,7 +87,11 @@ impl Store {
         }
         let stored = StoredLaunch { launch: launch.clone(), follows_another };
         let key = run.key(PROVENANCE, &record_name(epoch));
-        Ok(self.create_with_copy(&key, seal(&stored)).await? && follows_another)
+        let is_first = self.create_with_copy(&key, seal(&stored)).await?;
+        if epoch > 1 {
+            self.note_reused_epoch(run, epoch).await?;
+        }
+        Ok(is_first && follows_another)
     }
 
     /// The run's names in [`PROVENANCE`], in order. A copy counts as its original, which may be lost.

@@ -149,16 +149,22 @@ async fn check_run(store: &Store, repairs: bool, kept: Kept) -> Result<(Findings
         // Only `restore` computes the states of an earlier release's run.
         let lacking = Vec::from_iter(verification.damage.extract_if(.., |it| is_old && is_lacking(it)));
         // A repair may simulate for hours, and cannot go on from where another has ended.
-        let store = patient.of_run(verification.log.run()).tied_to(&verification.log).await?;
-        recompute(&store, &verification).await?;
+        let tied = patient.of_run(verification.log.run()).tied_to(&verification.log).await?;
+        recompute(&tied, &verification).await?;
         verification.unusable_checkpoints.clear();
         if verification.damage.is_empty() {
             verification.damage = lacking;
         } else {
-            repaired.extend(std::mem::replace(&mut verification, store.verify().await?).damage);
+            repaired.extend(std::mem::replace(&mut verification, tied.verify().await?).damage);
         }
-        store.collect(&verification.log).await?;
-        patient.of_run(verification.log.run()).renew_copies().await?;
+        tied.collect(&verification.log).await?;
+        match store.of_run(verification.log.run()).renew_copies().await {
+            Err(error) if error.is_full() => {
+                note(format_args!("warning: some records still have no copy: {error}"))
+            }
+            Err(_) => patient.of_run(verification.log.run()).renew_copies().await?,
+            Ok(()) => {}
+        }
     }
     let (run, lacking) = (verification.log.run(), verification.damage.extract_if(.., is_lacking).count());
     if lacking > 0 {

@@ -24,7 +24,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let inputs = match (&args.inputs, args.no_later_than) {
         (Some(file), _) => serde_json::from_slice(&std::fs::read(file)?)?,
         (None, Some(_)) => RunInputs::default(),
-        (None, None) => store.last_inputs(log.run(), log.committed()).await?,
+        (None, None) => store.last_inputs(&log, log.committed()).await?,
     };
     let (network, _downloads) = ModelSource::of_run(&store, header, log.change())?
         .with_weights(&inputs)

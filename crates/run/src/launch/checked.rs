@@ -61,7 +61,8 @@ impl CheckedLaunch {
     ) -> Result<Outcome, Error> {
         let (store, mut former_ids) = (self.store.clone(), Vec::new());
         let (grace, mut stop_deadline) = (self.settings.grace, None);
-        let interrupts = interrupts.inspect(|_| _ = stop_deadline.get_or_insert(Instant::now() + grace));
+        let mut interrupts =
+            Box::pin(interrupts.inspect(|_| _ = stop_deadline.get_or_insert(Instant::now() + grace)));
         if self.settings.until == OPEN_END && resident.is_none() {
             return Err(Error::Refused("there is no duration; give the end time".into()));
         }
@@ -69,7 +70,7 @@ impl CheckedLaunch {
         let (launch, controller) =
             resident.as_ref().map_or((0, None), |it| (it.launch, Some(it.controller.clone())));
         let tell_controller = |message| drop(controller.as_ref().map(|controller| controller.send(message)));
-        let on_event = |event| {
+        let mut on_event = |event| {
             match &event {
                 Event::Opened(run) => tell_controller(ToController::Opened(launch, *run)),
                 Event::Standing(standing) => tell_controller(ToController::Standing(standing.clone())),
@@ -79,10 +80,29 @@ impl CheckedLaunch {
         };
         let (setup, until) = (self.setup(launch), self.settings.until);
         let stays = resident.is_some() && self.settings.carrier == Carrier::Tcp;
+        let request = self.request.clone();
         let mut own = (RankProcesses::default(), None);
         let (ranks, tested_store) =
             resident.map_or((&mut own.0, &mut own.1), |it| (it.ranks, it.tested_store));
-        let outcome = self.join_until_the_end(ranks, setup, interrupts, on_event, &mut former_ids).await;
+        let mut outcome = self
+            .join_until_the_end(ranks, setup, &mut interrupts, &mut on_event, &mut former_ids, stays)
+            .await;
+        // The records that are back may have changed the model.
+        while let Err(Error::LogIsMended) = outcome {
+            ranks.dismiss();
+            let again = Box::pin(request.clone().check(None, drop)).await?;
+            let setup = again.setup(launch);
+            outcome = Box::pin(again.join_until_the_end(
+                ranks,
+                setup,
+                &mut interrupts,
+                &mut on_event,
+                &mut former_ids,
+                stays,
+            ))
+            .await;
+        }
+        drop(interrupts);
         if outcome.as_ref().is_ok_and(|outcome| outcome.cost.steps > 0) {
             *tested_store = Some(store.to_string());
         }
@@ -125,6 +145,7 @@ impl CheckedLaunch {
         interrupts: impl Stream<Item = Interrupt>,
         mut on_event: impl FnMut(Event),
         former_ids: &mut Vec<u64>,
+        is_resident: bool,
     ) -> Result<Outcome, Error> {
         let Self {
             request,
@@ -189,6 +210,8 @@ impl CheckedLaunch {
                     // It counts them as it opens the store again. Ranks under MPI cannot be started a second time.
                     Err(Error::Run(ranvier_epoch::Error::Uncounted { .. })) if settings.carrier == Carrier::Tcp => continue,
                     Err(Error::BeginAnew) if settings.carrier == Carrier::Tcp => continue,
+                    // A script has said which past it means.
+                    Err(Error::LogIsMended) if is_resident => continue,
                     outcome => return outcome,
                 },
                 error = absence.error(settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),

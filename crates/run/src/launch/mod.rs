@@ -28,6 +28,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::keep::KeepRequest;
 pub use self::launcher::Launcher;
 pub use self::provenance::{ProvenanceWriter, resolve_caller};
+pub(crate) use self::recompute::compute_last_state;
 pub use self::recompute::{RecomputeLimits, recompute};
 pub use self::resident::Resident;
 use crate::Error;

@@ -10,6 +10,7 @@ use super::stage::Stage;
 use super::steered::SteeredLaunch;
 use super::{ControlError, Script};
 use crate::control::encode;
+use crate::launch::compute_last_state;
 use crate::results::SpikeCursor;
 use crate::{Error, LayoutRequest, Replay};
 
@@ -97,7 +98,7 @@ impl Past {
     ) -> Result<Option<Self>, Error> {
         // Whatever is wrong with the store is for a launch to say, which may also replace its run.
         let Ok(Some(log)) = store.summary().await else { return Ok(None) };
-        if log.committed() <= step {
+        if log.committed() <= step && !log.goes_on_in_copies() {
             return Ok(None);
         }
         let own = run.filter(|run| run.id() == log.run());
@@ -111,7 +112,14 @@ impl Past {
             return Ok(None);
         }
         let store = store.of_run(log.run()).expecting(own.or(Some(log.run().into())));
+        if log.goes_on_in_copies() {
+            // Whoever may only read the store still gets what it has, and a launch says what is wrong.
+            _ = compute_last_state(&store, None, drop).await;
+        }
         let history = store.indexed_log().await?;
+        if history.committed() <= step {
+            return Ok(None);
+        }
         Ok(Some(Self {
             steps_with_failures: store.steps_with_failures(log.run()).await?,
             store,

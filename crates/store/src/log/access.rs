@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
 use super::links::{Links, OF_ANOTHER_BRANCH, link};
+use super::loss::Next;
 use super::{FORMAT_VERSION, History, LogFold, Outline, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
@@ -215,18 +216,30 @@ impl Store {
     /// Copies stand in for its last records, and a launch puts them back. A launch also looks for later parts by itself.
     pub(super) async fn confirm_opened(&self, log: &mut impl LogFold) -> Result<()> {
         let (run, bookmark) = (log.summary().run(), self.expected.map_or((0, 0), |it| it.bookmark));
+        let mut limit = None;
         loop {
             let summary = log.summary();
-            let copy =
-                async { if self.copies_at_once() { self.record_in_copy(summary).await } else { Ok(None) } };
             let is_final = !self.is_of_a_launch && summary.is_finished();
             let later = async { Ok(is_final && self.has_later_state(summary).await?) };
-            let ((), copy, later) = try_join3(self.confirm_bookmark(run, bookmark), copy, later).await?;
-            let Some(copy) = copy else {
-                log.summary_mut().lacks_a_launch |= later;
-                break;
+            let number = summary.records();
+            let ((), next, later) =
+                try_join3(self.confirm_bookmark(run, bookmark), self.next_by_copies(summary), later).await?;
+            // Another process may be putting records back. The limit keeps this from following a live run for ever.
+            if next == Next::Record && limit.is_none() {
+                limit = Some(self.beyond_copies(run, number).await?);
+            }
+            let copy = match next {
+                Next::Copy(copy) => copy,
+                Next::Record if Some(number) < limit => {
+                    self.read_through(log, number + 1).await?;
+                    continue;
+                }
+                _ => {
+                    log.summary_mut().goes_on_in_copies = next == Next::CopyWithoutSpikes;
+                    log.summary_mut().lacks_a_launch |= later;
+                    break;
+                }
             };
-            let number = log.summary().records();
             if self.is_of_a_launch {
                 let guarded =
                     self.guarded_by(&record_copy_key(run, number), checksum_of(&copy).unwrap_or_default());

@@ -11,11 +11,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 use super::LogSummary;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::ends::END_OF_LOG;
+use crate::last_inputs::end_of_last_inputs;
 use crate::layout::{INPUTS, PROVENANCE, SPIKES, STATE, parse_part_name};
 use crate::seal::{seal, unseal};
 use crate::{Author, Parts, Result, RunId, Store, StoreError};
@@ -29,6 +31,9 @@ const EPOCHS_TRIED: u64 = 8;
 struct GivenUp {
     after: u64,
     through: u64,
+    /// The latest of those numbers that a launch has taken again. A log that lacks it has lost its end once more.
+    #[serde(default)]
+    reused: u64,
 }
 
 /// A folder of parts, after the number of its epoch.
@@ -39,7 +44,13 @@ impl Store {
     /// After [`StoreError::LacksState`], a repair lets it go on.
     pub async fn check_log_is_complete(&self, log: &LogSummary) -> Result<()> {
         let (mut lost, missing) = try_join(self.lost_epoch(log), self.missing_state(log)).await?;
-        // The copies of a backup are made last, so they show that it is one.
+        // A new record would take the place of one that can still be put back.
+        if (log.goes_on_in_copies || lost.is_some() || missing.is_some())
+            && let Some(key) = self.lost_last_record(log).await?
+        {
+            return Err(StoreError::LacksState(key));
+        }
+        // The copies of a backup are made last. So they may be of commits whose inputs it lacks, and which no repair can take.
         if lost.is_some() && self.next_copy(log.run(), log.bookmark()).await?.is_some() {
             self.give_up_later_epochs(log).await?;
             lost = None;
@@ -66,11 +77,20 @@ impl Store {
         let (spikes, state) = try_join(self.epoch_folders(SPIKES), self.epoch_folders(STATE)).await?;
         let later = self.with_parts_after(run, after, [spikes, state].concat()).await?;
         let Some(&(through, _)) = later.last() else { return Ok(()) };
-        if through > self.given_up(run).await?.through
+        if through > self.given_up(log).await?.through
             && !self.has_grown_since(log).await?
             && !self.has_old_format(run).await?
         {
-            self.backend.put(&mark_key(run), vec![seal(&GivenUp { after, through })]).await?;
+            self.backend.put(&mark_key(run), vec![seal(&GivenUp { after, through, reused: 0 })]).await?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the log of a `run` has this `epoch`, if one of that number has been given up.
+    pub(crate) async fn note_reused_epoch(&self, run: RunId, epoch: u64) -> Result<()> {
+        let mark = self.mark(run).await?;
+        if mark.reused < epoch && epoch <= mark.through {
+            self.backend.put(&mark_key(run), vec![seal(&GivenUp { reused: epoch, ..mark })]).await?;
         }
         Ok(())
     }
@@ -86,21 +106,31 @@ impl Store {
         let (run, epochs) = (log.run(), log.epoch_count());
         let later = self.with_parts_after(run, epochs, self.epoch_folders(STATE).await?).await?;
         let Some(&(latest, _)) = later.last() else { return Ok(false) };
-        let GivenUp { after, through } = self.given_up(run).await?;
+        let GivenUp { after, through, .. } = self.given_up(log).await?;
         Ok((latest > through || epochs == after) && !self.has_grown_since(log).await?)
     }
 
-    /// The earliest part with a script's inputs that the latest epoch has written for a window which `log` lacks.
+    /// The earliest file with inputs that a script has given after the end of `log`, in its latest epoch or in one that it lacks.
     ///
     /// The script may have died before that window's commit, or the commit may be lost together with its copy. The store
     /// is the same in both cases.
     pub async fn inputs_beyond(&self, log: &LogSummary) -> Result<Option<String>> {
         let Some(epoch) = log.epoch_with_members() else { return Ok(None) };
-        let is_later = |name: &str| {
-            log.run().owns(name) && parse_part_name(name).is_some_and(|end| end > log.committed())
-        };
-        let keys = self.keys_where(&format!("{INPUTS}/{}", Author::Epoch(epoch.number)), is_later).await?;
-        Ok(keys.into_iter().min())
+        let (run, names) = (log.run(), self.backend.list(INPUTS).await?);
+        let is_later = |end: Option<Step>| end.is_some_and(|end| end > log.committed());
+        let numbers = names.iter().filter_map(|name| match name.parse() {
+            Ok(Author::Epoch(number)) if number >= epoch.number => Some(number),
+            _ => None,
+        });
+        for number in BTreeSet::from_iter(numbers) {
+            let is_chosen = |name: &str| run.owns(name) && is_later(parse_part_name(name));
+            let keys = self.keys_where(&format!("{INPUTS}/{}", Author::Epoch(number)), is_chosen).await?;
+            if let Some(key) = keys.into_iter().min() {
+                return Ok(Some(key));
+            }
+        }
+        let last = names.iter().find(|name| run.owns(name) && is_later(end_of_last_inputs(name)));
+        Ok(last.map(|name| format!("{INPUTS}/{name}")))
     }
 
     /// Whether there are such inputs, and no copy of a later record shows that the store is a backup.
@@ -118,7 +148,7 @@ impl Store {
         if later.is_empty() || self.has_grown_since(log).await? {
             return Ok(None);
         }
-        let given_up = self.given_up(run).await?.through;
+        let given_up = self.given_up(log).await?.through;
         Ok(later.into_iter().find(|&(epoch, _)| epoch > given_up).map(|(_, folder)| folder))
     }
 
@@ -131,8 +161,14 @@ impl Store {
         StoreError::LostLog { run, location: self.to_string(), why }
     }
 
+    /// What the mark gives up for this `log`.
+    async fn given_up(&self, log: &LogSummary) -> Result<GivenUp> {
+        let mark = self.mark(log.run()).await?;
+        Ok(if mark.reused > log.epoch_count() { GivenUp::default() } else { mark })
+    }
+
     /// A mark that is damaged gives up nothing.
-    async fn given_up(&self, run: RunId) -> Result<GivenUp> {
+    async fn mark(&self, run: RunId) -> Result<GivenUp> {
         Ok(self.get_sealed(&mark_key(run)).await?.and_then(|bytes| unseal(&bytes).ok()).unwrap_or_default())
     }
 

@@ -27,6 +27,16 @@ const RECORDS_A_LISTING: usize = 900;
 
 const TIME_TO_TAKE_BACK: Duration = Duration::from_secs(3);
 
+/// What follows the last record that has been read.
+#[derive(PartialEq)]
+pub(super) enum Next {
+    Nothing,
+    /// It has just been appended, or put back.
+    Record,
+    Copy(Bytes),
+    CopyWithoutSpikes,
+}
+
 impl Store {
     /// Checks the old records that a log checkpoint lets a launch skip, since readers need them all. Call it before
     /// adding anything to a run. The records of a short log are read and held to the rules, and those of a long one only have to
@@ -105,17 +115,32 @@ impl Store {
         Ok(!are_there.contains(&false))
     }
 
-    /// The record after the last of `log`, if only its copy is there, and the spikes that it names. The log has then lost its end,
-    /// or is that of a backup whose run went on while it was copied.
-    pub(super) async fn record_in_copy(&self, log: &LogSummary) -> Result<Option<Bytes>> {
+    /// What the copies tell of the record after the last of `log`. If only its copy is there, the log has lost its end, or is that of
+    /// a backup whose run went on while it was copied.
+    pub(super) async fn next_by_copies(&self, log: &LogSummary) -> Result<Next> {
         let (run, number) = (log.run(), log.records());
-        if self.lost_last_record(log).await?.is_none() {
-            return Ok(None);
+        if !self.copies_at_once() || !self.copy_can_follow(run, log.bookmark()).await? {
+            return Ok(Next::Nothing);
         }
-        let Some(copy) = self.get_sealed(&record_copy_key(run, number)).await? else { return Ok(None) };
-        let Record::Commit(commit) = decode(run, number, &copy)?.record else { return Ok(Some(copy)) };
+        if self.exists(&record_key(run, number)).await? {
+            return Ok(Next::Record);
+        }
+        let Some(copy) = self.get_sealed(&record_copy_key(run, number)).await? else {
+            return Ok(Next::Nothing);
+        };
+        let Record::Commit(commit) = decode(run, number, &copy)?.record else { return Ok(Next::Copy(copy)) };
         let keys = Vec::from_iter(commit.spikes.files(SPIKES).map(|(key, _)| key));
-        Ok((!try_join_all(keys.iter().map(|key| self.exists(key))).await?.contains(&false)).then_some(copy))
+        let lacks_spikes = try_join_all(keys.iter().map(|key| self.exists(key))).await?.contains(&false);
+        Ok(if lacks_spikes { Next::CopyWithoutSpikes } else { Next::Copy(copy) })
+    }
+
+    /// A number after `known` that has no copy yet. It takes no listing.
+    pub(super) async fn beyond_copies(&self, run: RunId, known: u64) -> Result<u64> {
+        let mut distance = 1;
+        while self.exists(&record_copy_key(run, known + distance)).await? {
+            distance *= 2;
+        }
+        Ok(known + distance)
     }
 
     /// For a store without a current run. Fails if it holds runs that were never retired, or records that have lost their header.

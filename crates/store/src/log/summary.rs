@@ -53,6 +53,7 @@ pub struct LogSummary {
     /// What the next record has to name.
     pub(super) links: Links,
     pub(super) lacks_a_launch: bool,
+    pub(super) goes_on_in_copies: bool,
 }
 
 /// The content of a record, and its number in the log.
@@ -93,6 +94,7 @@ impl LogSummary {
             records: 1,
             links: Links::new(),
             lacks_a_launch: false,
+            goes_on_in_copies: false,
         }
     }
 
@@ -167,6 +169,12 @@ impl LogSummary {
     /// is not finished.
     pub fn lacks_a_launch(&self) -> bool {
         self.lacks_a_launch
+    }
+
+    /// Whether its reader has stopped at a commit of which only the copy is there, since spikes of that are missing too. A repair
+    /// has to put that commit back before anything is added.
+    pub fn goes_on_in_copies(&self) -> bool {
+        self.goes_on_in_copies
     }
 
     /// All committed activity. That of a parent is not included.
@@ -370,7 +378,7 @@ impl LogFold for LogSummary {
         self.check_next(&next)?;
         let record = self.records;
         self.records += 1;
-        self.lacks_a_launch = false;
+        (self.lacks_a_launch, self.goes_on_in_copies) = (false, false);
         match next {
             Record::Header(_) => unreachable!("refused above"),
             Record::Epoch(epoch) => {

@@ -26,26 +26,41 @@ pub(super) async fn after_opening(
     }
 }
 
-/// Repairs the current run, which lacks the part `key` of its last state. Another launch may be quicker.
+/// Repairs the current run, which lacks its last state, or a record that has a copy. Tells whether that has
+/// made its log longer. Another launch may be quicker.
 ///
 /// The commits that have deleted that state may be lost, and not just left out of a copy. If a script has given inputs for them,
-/// only the script goes on by itself, since it gives them again.
-pub(super) async fn compute_last_state(
+/// only the script goes on by itself, since it gives them again. Any other launch ends with its `refusal`.
+pub(crate) async fn compute_last_state(
     store: &Store,
-    key: String,
-    is_of_a_script: bool,
+    refusal: Option<StoreError>,
     mut on_event: impl FnMut(Event),
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let patient = store.with_patience(|_| ());
     let log = patient.existing_summary().await?;
-    if !is_of_a_script && patient.may_have_lost_inputs(&log).await? {
-        return Err(StoreError::LacksState(key).into());
+    if let Some(refusal) = refusal
+        && patient.may_have_lost_inputs(&log).await?
+    {
+        return Err(refusal.into());
     }
+    let (run, records) = (log.run(), log.records());
+    let patient = patient.of_run(run);
+    patient.mend_records().await?;
+    let log = patient.existing_summary().await?;
+    match patient.check_log_is_complete(&log).await {
+        Ok(()) | Err(StoreError::LacksState(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let (lacks_state, is_longer) = (patient.missing_state(&log).await?.is_some(), log.records() > records);
+    if !lacks_state && !is_longer {
+        return Ok(false);
+    }
+    let lack = if lacks_state { "its state at" } else { "some output before" };
     on_event(Event::Warning(format!(
-        "{store} lacks its state at {} ms, as a copy of a live run does, so this machine first computes that again",
+        "{store} lacks {lack} {} ms, as a copy of a live run does, so this machine first computes that again",
         log.header().time_grid().ms(log.committed())
     )));
-    let (run, store) = (log.run(), patient.of_run(log.run()).tied_to(&log).await?);
+    let store = patient.tied_to(&log).await?;
     aside(async move || {
         let own = async { repair(&store, &store.verify().await?, drop).await };
         let of_another = async {
@@ -57,11 +72,12 @@ pub(super) async fn compute_last_state(
         let work = async {
             tokio::select! {
                 repaired = own => repaired,
-                repaired = of_another => repaired,
+                repaired = of_another, if lacks_state => repaired,
             }
         };
         // This takes down the mark of a repair that is dropped.
         at_work(&store, run, work).await
     })
-    .await
+    .await?;
+    Ok(is_longer)
 }

@@ -20,7 +20,8 @@ use ranvier_request::Recomputation;
 use ranvier_store::{RunId, Store, StoreError};
 use tokio::runtime::Handle;
 
-use self::last_state::{after_opening, compute_last_state};
+use self::last_state::after_opening;
+pub(crate) use self::last_state::compute_last_state;
 use self::new_run::NewRun;
 use self::way::{Way, random};
 use super::keep::missed_states;
@@ -99,8 +100,11 @@ pub(super) async fn take_part(
                         .extend(totals.into_iter().map(|(step, it)| ((run, step), it)));
                     Ok(())
                 }
-                ranvier_epoch::Error::Store(StoreError::LacksState(key)) => {
-                    compute_last_state(store, key, settings.controller.is_some(), events).await?;
+                ranvier_epoch::Error::Store(lack @ StoreError::LacksState(_)) => {
+                    let refusal = settings.controller.is_none().then_some(lack);
+                    if compute_last_state(store, refusal, events).await? && settings.mpi_job.is_none() {
+                        return Err(Error::LogIsMended);
+                    }
                     if has_opened.get() { Err(Error::BeginAnew) } else { Ok(()) }
                 }
                 error => Err(error.into()),

@@ -147,7 +147,7 @@ impl NewRun {
                 let (network, _downloads) = source.network().await?;
                 store.keep_lists(*run, &network).await?;
             }
-            store.keep_last_inputs(*run, end, last, true).await?;
+            store.copy_last_inputs(*run, end, last).await?;
         }
         store.restore(*run, self.replaces).await?;
         Ok(())

@@ -107,7 +107,8 @@ impl Controller {
         let mut last = LastInputs { inputs: editor.inputs_at(step), model: None };
         if store.of_run(run).header().await?.is_some_and(|it| it.numerics != NUMERICS_VERSION) {
             // The run of another release stays as that has left it, since it could not read what this one writes.
-            if is_complete && !last.inputs.give_the_same_as(&store.last_inputs(run, step).await?) {
+            let kept = async { store.last_inputs(&store.of_run(run).existing_summary().await?, step).await };
+            if is_complete && !last.inputs.give_the_same_as(&kept.await?) {
                 script.show(
                     "warning: the weights and spikes that this script has given after its last step are not those that \
                      the store has, and a run of an earlier release is not changed; use a new store to keep them",
