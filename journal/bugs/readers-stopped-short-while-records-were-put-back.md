@@ -8,4 +8,4 @@
 
 **Fix.** The reader takes that record and goes on. So that it does not follow a live run for ever, it first finds a number without a copy, by doubling the distance, and follows new records only up to there. A listing would pass over all copies in a directory.
 
-**Test.** `test_readers_get_to_the_end_while_records_are_put_back` makes a record appear just after the reader has found it missing.
+**Test.** `test_readers_get_to_the_end_while_records_are_put_back` puts each record back just when the reader has fetched its copy.

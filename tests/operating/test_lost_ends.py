@@ -1,4 +1,4 @@
-"""A run whose log ends too early, after a loss or in a backup, goes on with one history and says what it leaves out."""
+"""A run whose log ends too early goes on with one history, and says what it leaves out."""
 
 import json
 import shutil
@@ -53,10 +53,10 @@ def script(store: str, current: float = 100) -> int:
 def test_a_launch_puts_back_the_commits_whose_copies_are_there_without_their_spikes(
     keeps_states: bool,
 ) -> None:
-    options = ["--window=50"] + ["--keep-state-every=50"] * keeps_states
+    options = ["--keep-state-every=50"] * keeps_states
     begin(100, *options)
     kept = records() - 1
-    extend("store", 200, *options, "--change-at=100", "--set=populations.A.params.I_e=100")
+    extend("store", 200, "--window=50", *options, "--change-at=100", "--set=populations.A.params.I_e=100")
     shutil.copytree("store", "whole")
     extend("whole", 300)
     lose_records(kept, "log")
@@ -142,17 +142,19 @@ def test_a_backup_takes_no_last_inputs_whose_commit_it_lacks() -> None:
 
 
 def test_readers_get_to_the_end_while_records_are_put_back(lab: Lab, bucket: Bucket) -> None:
-    ranvier(*on_s3(lab, pair(20), 50), "--window=10")
+    ranvier(*on_s3(lab, pair(20), 50), "--window=5")
     ranvier("verify", "--repair", URL)
-    keys = sorted(key for key in bucket.objects if "/log/" in key)[-3:]
+    keys = sorted(key for key in bucket.objects if "/log/" in key)[-8:]
     lost = {key: bucket.objects.pop(key) for key in keys}
 
     def put_back(method: str, key: str) -> None:
-        if method == "GET" and key.endswith("log-copies/" + Path(keys[0]).name):
-            bucket.objects.update(lost)
+        """Each record is back just when the reader has its copy."""
+        record = key.replace("log-copies/", "log/")
+        if method == "GET" and record != key and record in lost:
+            bucket.objects[record] = lost[record]
 
     bucket.intercept = put_back
-    assert json.loads(ranvier("status", URL, "--json"))["committed_ms"] == 50
+    assert rv.open(URL).committed == 50
     assert keys[0] in bucket.objects
 
 
