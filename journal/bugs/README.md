@@ -718,6 +718,12 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A short run took a lossy network for a quiet one](a-short-run-missed-a-lossy-link.md)
 - [Checking a model took a time that grew with the square of its size](checking-projections-took-quadratic-time.md)
 - [A restored run hid a runaway from a script](a-restored-run-hid-a-runaway.md)
+- [A backup took the last inputs of another history](a-backup-took-last-inputs-of-another-history.md)
+- [A launch overwrote commits that still had their copies](a-launch-overwrote-commits-that-had-copies.md)
+- [A repair of a sound run waited for room](a-repair-of-a-sound-run-waited-for-room.md)
+- [Epochs that were given up hid the next loss](given-up-epochs-hid-the-next-loss.md)
+- [The inputs of epochs that were given up were dropped silently](inputs-of-given-up-epochs-were-dropped-silently.md)
+- [Readers stopped short while records were put back](readers-stopped-short-while-records-were-put-back.md)
 
 ## Tests that failed now and then
 
