@@ -276,3 +276,10 @@ The build was fe941612, on another cluster with a sounder store, and it took 66 
 - Its pace also depends on the plan, which differs from launch to launch with the measured delays. One with 12 machines in a pool took 16.5 s a biological second. One with at most 6 for an area, made for a shorter run, took 11.6.
 - **1,024 processes** took 42 s a biological second at 8f37f271 on this cluster, 39 with a mesh between the machines, and 32.5 with `--placement area` on all 32 machines. 32 processes took 19.7.
   We first took the 42 s for a regression, because the other cluster had given 34. Only the old build on the same machines showed that it was none.
+
+## After that work
+
+**The question,** written first. What do both targets and `halvard-full` take now, on fresh seeds, with default options and a working machine really destroyed, and what does 997cd109 take on the same machines? Are the spikes and weights the same?
+It needs the targets' own 32 machines and the same store. Six more machines take the places of destroyed ones in later runs, which is cheaper than waiting for new ones.
+The seeds and moments were drawn beforehand: 822674 for `learning.py`, with a loss after 59 s; 170133 for `memory.py`, with losses after 9 and 6 s; and 896631 for `halvard-full`, with a loss after 15 s.
+That seed of `learning.py` has no delay below 2 ms, which suits many machines. So the seed 536090 from above, with delays from 0.5 ms, runs too.
