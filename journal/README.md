@@ -128,6 +128,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Hints over direct links, or the store alone?](hints.md)
 - [Control of a thousand machines](a-thousand-machines.md)
 - [One machine creates the run](one-creator.md)
+- [A quicker launch](a-quicker-launch.md)
 - [Windows by the clock](windows-by-the-clock.md)
 - [Output streams through the machine, in pieces](streaming-windows.md)
 - [Neurons move without a save](moving-without-a-save.md)
@@ -192,7 +193,6 @@ Each entry records one decision: the problem, what was tried, the numbers, and t
 - [Where the other simulator errs](where-the-other-simulator-errs.md)
 - [Workers of a front](workers-of-a-front.md)
 - [Ten doubts about stores, and what became of them](doubts-about-stores.md)
-- [A quicker launch](a-quicker-launch.md)
 
 ### A lab's many runs
 

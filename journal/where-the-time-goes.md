@@ -283,3 +283,70 @@ The build was fe941612, on another cluster with a sounder store, and it took 66 
 It needs the targets' own 32 machines and the same store. Six more machines take the places of destroyed ones in later runs, which is cheaper than waiting for new ones.
 The seeds and moments were drawn beforehand: 822674 for `learning.py`, with a loss after 59 s; 170133 for `memory.py`, with losses after 9 and 6 s; and 896631 for `halvard-full`, with a loss after 15 s.
 That seed of `learning.py` has no delay below 2 ms, which suits many machines. So the seed 536090 from above, with delays from 0.5 ms, runs too.
+
+The build was 803685b8, and both builds had link-time optimisation. The machines were Zen 4, on calmer hosts than those of the runs above, and the store took 0.6 GB/s. It took 128 core-hours. Every run that was made is below, and each was made once.
+
+**The long target is met, with its aim. The large target and its aim of 200 s are met on the fresh seed. The seed with short delays misses the target by 0.2 s, and the aim by 40.**
+Both targets with their fresh seeds are within twice the limit or just beyond it: 1.7 and 2.3 times. The aim for 1,024 processes is missed, and `halvard-full` was slower than with 997cd109.
+
+### The large target
+
+| seconds after the launch | seed 822674, a loss at 65 s: half | 90% | last | 997cd109, a loss at 73 s: half | 90% | last | seed 536090, a loss at 69 s: half | 90% | last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| the first plan is known | 2.6 | 2.6 | 2.6 | 5.7 | 5.8 | 5.8 | 2.4 | 2.5 | 2.5 |
+| the first step | 5.2 | 5.3 | 5.3 | 8.3 | 8.5 | | 5.9 | 5.9 | 6.0 |
+| the plan after the loss is known | 66.7 | 66.8 | 66.8 | 75.4 | 75.4 | 75.4 | 70.7 | 70.8 | 70.8 |
+| steps go on | 81.4 | 81.5 | 81.6 | 87.6 | 87.8 | 87.8 | 76.1 | 76.2 | 76.3 |
+| the last step | 88.6 | 88.6 | 88.6 | 105.9 | 105.9 | 105.9 | 150.2 | 150.2 | 150.2 |
+| the state is uploaded | 150.3 | 163.9 | 166.1 | 169.7 | 185.3 | 187.0 | 218.2 | 232.2 | 239.3 |
+| **the last commit** | 166.6 | 166.7 | **166.7** | 188.7 | 188.8 | **188.8** | 240.1 | 240.2 | **240.2** |
+| the limit | | | 96 | | | 96 | | | 101 |
+| biological seconds to replay | | | 8.9 | | | 7.9 | | | 4.5 |
+| s a biological second, before the loss | | | 6.7 | | | 8.2 | | | 14.0 |
+| after it, a rank is in its engine; exchanges; waits | | | 51; 10; 23% | | | 47; 15; 32% | | | 37; 6; 55% |
+| one wait: typical, and the slowest 1% | | | 0.42, 15 ms | | | 0.31, 5.2 ms | | | 0.27, 4.9 ms |
+
+The limits are counted as in the first table. With delays from 2 ms, the steps are bound by their work, which takes 12 s. Hosts stole 1 to 2% of the cores, and during the save the cores were 95% idle, at 22 to 24 MB/s a machine.
+The two runs of seed 822674 have the same spikes, and the same weights in 16 slices of 1,000 targets each. The other weights were not read. Seed 536090 has no finished run to compare with.
+The losses came up to 14 s later than drawn, since each order to the cluster takes a while. The last machines in the save were those whose parts met the busiest servers. No other phase has a tail.
+
+### The long target
+
+| seconds after the launch, for the last machine | seed 170133: calm | a loss at 7 s | 997cd109, calm | 997cd109, a loss at 9 s | seed 190138: calm | the limit |
+|---|--:|--:|--:|--:|--:|--:|
+| the first plan is known | 1.7 | 1.7 | 4.2 | 4.4 | 1.6 | |
+| the first step | 2.3 | 2.2 | 4.9 | 4.9 | 2.1 | 0.3 |
+| steps go on after the loss | | 10.2 | | 12.4 | | +2 |
+| the last step | 11.9 | 13.8 | 16.7 | 18.9 | 12.4 | +2.5 |
+| **the last commit** | **16.2** | **17.3** | **24.9** | **25.8** | **16.6** | +2.6, or 7.4 in all |
+| a rank is in its engine; exchanges; waits | 49; 8; 41% | | 46; 13; 39% | | 48; 9; 41% | |
+
+Half of the machines finished each phase within 0.2 s of the last, but for the upload, where they were up to 1.3 s ahead, and 3.3 s in the old build. Each seed has the same spikes in all of its runs, and the two with a loss have the same weights in 16 slices.
+The loss stopped the steps for 3.2 s, of which 1.7 were noticing it. The new build made no move of neurons. A biological second takes 1.0 s, so 600 s in 600 is just out of reach with the saves that it needs. It was not run.
+
+### `halvard-full`
+
+With the seed 896631 and a loss at 14 s it took **220 s,** and 997cd109 took **171 s** with a loss at 35 s. The spikes were the same.
+**So the new build was the slower one in this pair.** Its first second of measuring delays met a spell in which one message in a hundred took 18 ms, against 4 otherwise. We had just begun to delete 48 GB from the store, which may be why.
+It planned for 18 machines, where the old build took 24, and it never took more than 19. Three moves followed. The one-second run below began in a calm moment, took 28 machines, and went at the old build's pace of 16 s a biological second.
+Nothing measures the delays again, so one bad second decides a whole run. That is a known issue, and the shorter measurement of this build makes it likelier.
+
+| s a biological second, with the default seed | 803685b8 | 997cd109 |
+|---|--:|--:|
+| 32 processes | 15.7, on 28 machines | |
+| 1,024 processes | 34, on 18 machines | 45, on 14 |
+| 1,024 processes on all 32 machines, by `--placement area` | 64, and 36 to 47 after a move | |
+
+So 1,024 processes take 2.2 times as long as 32, where the aim is 1.3. Three remedies were tried: [a mesh between the machines, ranks that give way, and fewer ranks for the busy area](many-small-processes.md). Using all machines gained a fifth on one cluster, and lost on this one.
+Their cores are 39% idle, and a rank waits for 84% of its time. Processes cannot take over each other's blocks as threads do, so each round waits for the latest of hundreds.
+
+### What stands in the way
+
+| the largest gap | seconds | the measurement, and what it would take |
+|---|--:|---|
+| large: the last save | 78 to 90, at its limit | The machines are 95% idle, and on the slower store plain uploads were only about a third quicker than a save. It takes a quicker store. Its tail of 16 to 21 s is uneven shares of that store |
+| large with short delays: steps | 137 for 17 | Up to 12 machines share the busy areas, and each round waits for the latest of their messages. One in a hundred takes 5 to 8 ms, where a round's work takes 2. The ranks wait for 55% of the time. [Twins](twins.md), other numbers of machines and more frequent batches did not help |
+| large with long delays: steps | 67 for 12 | The engine, at about 25 ns an event on virtual cores. [Nine remedies](fetching-in-bursts.md) gained 3 to 13% between them |
+| large: a late loss | 17 for 2 | Six heirs replay 9 biological seconds while all others wait. More heirs would [tie the machines together](the-seconds-of-a-loss.md) |
+| long: steps | 9.6 for 2.5 | Half is the engine, in a flat profile, and 41% is waiting |
+| long: the last save | 4.2 for 2.6 | The limit on uploads begins small, and the slowest server ends it |

@@ -724,6 +724,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [Epochs that were given up hid the next loss](given-up-epochs-hid-the-next-loss.md)
 - [The inputs of epochs that were given up were dropped silently](inputs-of-given-up-epochs-were-dropped-silently.md)
 - [Readers stopped short while records were put back](readers-stopped-short-while-records-were-put-back.md)
+- [A header was left without its copy](a-header-was-left-without-its-copy.md)
 
 ## Tests that failed now and then
 

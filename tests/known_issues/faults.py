@@ -52,3 +52,28 @@ def calls_fail(machine: Machine, calls: str) -> Iterator[None]:
                 pytest.skip("strace may not attach to a process here")
         finally:
             tracer.kill()
+
+
+def with_a_lost_answer(folder: str, name: str) -> list[str]:
+    """What to put before commands, so that one of them creates a file whose name ends so in this `folder`, and gets EIO.
+
+    It then leaves the file `struck` in the working directory.
+    """
+    return with_library(f"""
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        int linkat(int from, const char *old, int to, const char *new, int flags) {{
+            if (((__typeof__(&linkat))dlsym(RTLD_NEXT, "linkat"))(from, old, to, new, flags)) return -1;
+            char link[40], path[4096] = "/";
+            snprintf(link, sizeof link, "/proc/self/fd/%d", to);
+            if (readlink(link, path, sizeof path - 1) < 0 || strcmp(strrchr(path, '/') + 1, "{folder}")) return 0;
+            if (!strstr(new, "{name}") || open("{Path("struck").resolve()}", O_CREAT | O_EXCL, 0600) < 0) return 0;
+            errno = EIO;
+            return -1;
+        }}
+    """)

@@ -441,3 +441,27 @@ fn does_without_one_of_many_machines_that_stays_slow_however_little_it_gets() {
     assert!(world.run(15.0) <= 2 && !world.machines_used().contains(&14), "{:.2?}", world.moves);
     assert!(world.step_s() < 1.15 * healthy_s, "{}", world.step_s() / healthy_s);
 }
+
+#[test]
+fn does_without_one_of_four_machines_that_is_slow_and_stalls_without_a_rival_for_its_cores() {
+    let network = ordinary_network(1, 1, 0);
+    let mut world = World::new(&network, machines(4, 1, 8, 8), 100e-6);
+    world.run(10.0);
+    (world.speeds[1], world.stalls_s[1]) = (0.4, world.step_s());
+    // A smaller share is tried first, and does not shorten its stalls.
+    assert_eq!((world.run(10.0), world.machines_used()), (2, vec![0, 2, 3]));
+    (world.speeds[1], world.stalls_s[1]) = (1.0, 0.0);
+    world.run(220.0);
+    assert_eq!(world.machines_used().len(), 4);
+}
+
+/// A known issue: the machine first gets a smaller share, which does not shorten its stalls.
+#[test]
+#[should_panic(expected = "too late")]
+fn does_without_a_stalling_machine_after_one_move_and_within_5_s() {
+    let network = ordinary_network(1, 1, 0);
+    let mut world = World::new(&network, machines(4, 1, 8, 8), 100e-6);
+    world.run(10.0);
+    (world.speeds[1], world.stalls_s[1]) = (0.4, world.step_s());
+    assert_eq!((world.run(5.0), world.machines_used()), (1, vec![0, 2, 3]), "too late");
+}

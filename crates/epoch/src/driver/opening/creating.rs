@@ -82,7 +82,12 @@ impl<S> Opening<'_, S> {
             store.probe().await?;
             self.is_tested.set(true);
         }
-        let run = match self.create_with_copies(store, state).await {
+        let created = self.create_with_copies(store, state).await;
+        // A write that has failed may have taken effect, without its copy. The test of the store makes up for that.
+        if created.as_ref().is_err_and(StoreError::is_transient) {
+            self.is_tested.set(false);
+        }
+        let run = match created {
             Ok(run) => run,
             // Whoever creates the run first deletes the copies that the others are making.
             Err(error) => store.run_id().await?.ok_or(error)?,
