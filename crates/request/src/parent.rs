@@ -86,7 +86,7 @@ impl Parent {
                 "its script has not ended it; let that finish, or name a time, as in {location}@{}",
                 ms(log.committed())
             ),
-            [end] if !self.store.last_inputs(&log, end).await?.is_empty() => format!(
+            [end] if !self.store.last_inputs(log, end).await?.is_empty() => format!(
                 "its script has given it weights or spikes after its last step, and a fork gets those only with the \
                  next; take one more, or fork from the simulation's results, or without them from {location}@{}",
                 ms(end)
