@@ -229,6 +229,7 @@ The present figures are in [the manual](../docs/performance.md), and the present
 - [The whole learning target, on real machines](the-whole-target.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [Why the engine is slower in a run on real machines than alone](the-engine-on-real-machines.md)
+- [One host after the work on speed](one-host-after-the-work-on-speed.md)
 
 ### Promises and faults
 
