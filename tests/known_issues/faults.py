@@ -55,9 +55,9 @@ def calls_fail(machine: Machine, calls: str) -> Iterator[None]:
 
 
 def with_a_lost_answer(folder: str, name: str) -> list[str]:
-    """What to put before commands, so that one of them creates a file whose name ends so in this `folder`, and gets EIO.
+    """What to put before commands, so that one gets EIO for creating a file of this `name` in this `folder`.
 
-    It then leaves the file `struck` in the working directory.
+    The file is there all the same. That command also leaves the file `struck` in the working directory.
     """
     return with_library(f"""
         #define _GNU_SOURCE
@@ -71,8 +71,9 @@ def with_a_lost_answer(folder: str, name: str) -> list[str]:
             if (((__typeof__(&linkat))dlsym(RTLD_NEXT, "linkat"))(from, old, to, new, flags)) return -1;
             char link[40], path[4096] = "/";
             snprintf(link, sizeof link, "/proc/self/fd/%d", to);
-            if (readlink(link, path, sizeof path - 1) < 0 || strcmp(strrchr(path, '/') + 1, "{folder}")) return 0;
-            if (!strstr(new, "{name}") || open("{Path("struck").resolve()}", O_CREAT | O_EXCL, 0600) < 0) return 0;
+            if (readlink(link, path, sizeof path - 1) < 0) return 0;
+            if (strcmp(strrchr(path, '/') + 1, "{folder}") || !strstr(new, "{name}")) return 0;
+            if (open("{Path("struck").resolve()}", O_CREAT | O_EXCL, 0600) < 0) return 0;
             errno = EIO;
             return -1;
         }}
