@@ -6,7 +6,7 @@ import pytest
 
 import ranvier as rv
 
-from .expecting import fails_with, refusal, require
+from .expecting import fails_with, refusal, require, require_no
 from .lab import QUIET, ROOT
 
 RUNAWAY = "above the limit"
@@ -68,3 +68,43 @@ def test_a_script_judges_a_run_of_an_earlier_release_by_its_own_window(store: st
         said = refusal(lambda: simulation.run(40))
     require(said, "it has passed")
     assert RUNAWAY in said
+
+
+@fails_with("deletes", True, control=False)
+def test_a_script_keeps_the_steps_of_a_runaway_whose_retired_run_is_deleted(deletes: bool) -> None:
+    """A note of the failed call raises the error, so no run has the steps, and a launch fails again."""
+
+    def script(keeps: bool) -> str:
+        cells = (model := rv.Model(rate_limit=30)).add_population("E", 4)
+        with rv.Simulation(model, "store", overwrite=True, **QUIET) as simulation:
+            simulation.run(280)
+            cells.set(I_e=600)
+            assert RUNAWAY in refusal(lambda: simulation.run(300))
+            said = refusal(lambda: simulation.run(220)) if keeps else ""
+            cells.set(I_e=0)
+            simulation.run(500)
+        return said
+
+    script(keeps=False)
+    (retired,) = rv.open("store").status()["retired"]
+    if deletes:
+        rv.remove("store", retired=retired["run"])
+    said = script(keeps=True)
+    require(RUNAWAY not in said, said)
+    assert said == ""
+
+
+@fails_with("earlier_ms", 170, control=100)
+def test_a_shortened_script_closes_without_a_verdict(earlier_ms: float) -> None:
+    """The launch that replaces the longer run judges its own end, as only a `run` should."""
+
+    def script(ms: float) -> None:
+        cells = (model := rv.Model(rate_limit=60)).add_population("E", 4)
+        with rv.Simulation(model, "store", overwrite=True, **QUIET) as simulation:
+            simulation.run(100)
+            cells.set(I_e=3000)
+            simulation.advance(ms)
+
+    script(earlier_ms)
+    with require_no(RUNAWAY):
+        script(130)
