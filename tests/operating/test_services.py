@@ -145,4 +145,5 @@ def test_a_note_that_is_given_again_leaves_no_room_for_a_late_request(lab: Lab, 
     ranvier(*on_s3(lab, pair(20), 5))
     for _ in range(2):
         ranvier("note", URL, "keep")
-    assert bucket.count("-note-") == 2
+    names = sorted(key.partition("-note-")[2] for key in bucket.objects if "-note-" in key)
+    assert names == ["1", "1.copy", "2", "2.copy"]
