@@ -8,4 +8,6 @@
 
 **Fix.** One rule for both: the spikes from the index on are due, in the first step at the earliest. With a period, the index goes back to 0 where Brian's does. A neuron that would fire twice in that step is [refused](brian-generator-dropped-a-second-spike.md).
 
-**Test.** `test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does` in `tests/brian/test_synapses.py`, and the case "missed spikes" in `tests/brian/test_refusals.py`.
+The same search found that `restore` can leave steps beyond the period. Brian never reaches those, and now the device does not.
+
+**Test.** `test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does` and the test after it in `tests/brian/test_synapses.py`, and the case "missed spikes" in `tests/brian/test_refusals.py`.

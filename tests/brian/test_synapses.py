@@ -276,3 +276,9 @@ def test_a_periodic_generator_makes_up_for_the_spikes_that_brians_does(lines: st
         G = NeuronGroup(1, "v : 1"); S = Synapses(P, G, on_pre="v = v/2 + i", delay=0.1*ms); S.connect()
         {lines}
         run(0.1*ms); run(2*ms)""")
+
+
+def test_a_periodic_generator_never_reaches_a_step_that_restore_has_left_beyond_its_period() -> None:
+    assert_as_in_brian("""
+        G = SpikeGeneratorGroup(4, [0, 1, 2], [0, 1, 2]*ms, period=3*ms); M = SpikeMonitor(G)
+        store(); run(4.5*ms); G.set_spikes([3], [5]*ms); run(2*ms); restore(); run(7*ms)""")

@@ -34,6 +34,8 @@ class Generator:
         if cycle := int(self._array("_period_bins")[0]):
             # Brian begins the list anew if the last spike that it has fired does not lie behind it.
             done = done if done and ticks[done - 1] < self._first % cycle else 0
+            # `restore` can leave steps beyond the period, which Brian never reaches.
+            ticks, neurons = ticks[ticks < cycle], neurons[ticks < cycle]
             beginnings = np.arange(self._first // cycle * cycle, end, cycle)
             ticks, neurons = np.add.outer(beginnings, ticks).ravel(), np.tile(neurons, len(beginnings))
         # In its first step, Brian's generator makes up for what it has missed.
