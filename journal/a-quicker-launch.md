@@ -1,7 +1,7 @@
 # A quicker launch
 
 **Decision.** In a new store, one of eight or more machines does all that takes a listing: it searches the place, tests it, creates the run and claims the lead. The others read two keys until that is done, and then write one heartbeat.
-Every S3 answer is acknowledged as soon as its head has come. The copy of an epoch's record is written beside the work, and no timer races a commit for its copy.
+Every S3 answer is acknowledged as soon as its head has come. No timer races a commit for its copy.
 
 **The problem.** On 32 real machines with a Ceph, the first plan came 6.4 to 7.3 s after the launch, and once 13.6 s. That is a quarter of the long target. The leader left 2.5 s after the last commit.
 
@@ -42,7 +42,10 @@ The smaller changes were not timed by themselves. Each takes one to three rounds
 Whoever appends to the log has tested the store, listed the log and compared it with the parts, as before. Machines of later waves have always left that until they claim the lead, and now all but the creator of a new run do.
 Such a claim also makes any copies that a dead creator has owed. Every machine still compares the header with its own model, and confirms that the run is current. If the creator dies, the others go on after 2 to 3 s.
 
-**The cost.** After the loss of its first leader, the successor has to test the store, which takes three writes. Before, half of them had done so at the launch. And an epoch is now announced one write before its copy exists. A commit is not.
+**The cost.** After the loss of its first leader, the successor has to test the store, which takes three writes. Before, half of them had done so at the launch.
+
+**What was taken back.** At first an epoch was announced before its copy was written, which saved one write. An independent test then found 16 records without a copy after 714 kills, against none after 399 before.
+A leader that dies in that moment [leaves the gap for good](bugs/a-header-was-left-without-its-copy.md), so the copy comes first again. The figures here, and those on real machines, are with the write saved.
 
 ## Options that were not taken
 

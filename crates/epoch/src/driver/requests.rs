@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join3, try_join_all};
 use ranvier_store::{
-    BackendError, EncodedPart, FollowedLog, Record, RunId, SavedState, StateReader, Store, StoreError,
+    BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError,
     Transfer,
 };
 use tokio::sync::Mutex;
@@ -174,9 +174,6 @@ impl<'a> Requests<'a> {
                     return store.refresh(&mut *log).await.map(drop);
                 };
                 let (record, outline) = next.after(&log.summary, unix_ms)?;
-                // All machines wait for an epoch, and nobody is told of results by it. So its copy is made beside the work.
-                let store =
-                    if matches!(record, Record::Epoch(_)) { &store.deferring_copies() } else { store };
                 store.append_with_outline(&mut *log, record, outline.as_ref()).await.map(drop)
             };
             let outcome = append.await;
