@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use ranvier_model::Step;
 
 use crate::layout::{PROVENANCE, bare};
-use crate::mending::Twins;
 use crate::seal::{seal, unseal};
+use crate::twins::Twins;
 use crate::{LogSummary, Record, Result, RunId, Store};
 
 /// Begins the name of a mark, which ends with the step.
@@ -98,4 +98,9 @@ fn mark_key(run: RunId, end: Step) -> String {
 pub(crate) fn is_mark(name: &str) -> bool {
     let step = name.strip_suffix(OF_INPUTS).unwrap_or(name).strip_prefix(MARK);
     [LATEST, END_OF_LOG].contains(&name) || step.is_some_and(|step| step.parse::<Step>().is_ok())
+}
+
+/// The end whose last inputs a file of this name holds.
+pub(crate) fn end_of_last_inputs(name: &str) -> Option<Step> {
+    bare(name).strip_suffix(OF_INPUTS)?.strip_prefix(MARK)?.parse().ok()
 }

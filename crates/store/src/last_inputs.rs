@@ -8,11 +8,11 @@ use ranvier_model::{Digest, Model, Network, RunInputs, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::ends::{MARK, OF_INPUTS};
-use crate::layout::{INPUTS, PROVENANCE, bare};
+use crate::ends::{MARK, OF_INPUTS, end_of_last_inputs};
+use crate::layout::{INPUTS, PROVENANCE};
 use crate::log::digest_of_model;
-use crate::mending::Twins;
 use crate::seal::{seal, unseal};
+use crate::twins::Twins;
 use crate::{BackendError, LogSummary, Result, RunId, Store};
 
 /// All that a script has given its run after the last step.
@@ -177,11 +177,6 @@ impl Store {
     pub(crate) async fn all_last_inputs_twins(&self, run: RunId) -> Result<Vec<Twins>> {
         Ok(self.ends_with_inputs(run).await?.into_iter().map(|end| twins(run, end)).collect())
     }
-}
-
-/// The end whose last inputs a file of this name holds.
-pub(crate) fn end_of_last_inputs(name: &str) -> Option<Step> {
-    bare(name).strip_suffix(OF_INPUTS)?.strip_prefix(MARK)?.parse().ok()
 }
 
 /// The two files with the inputs at this `end`. No record names them, so only the second shows a loss of the first.

@@ -47,6 +47,7 @@ mod sparse_activity;
 mod state;
 mod store;
 mod stretches;
+mod twins;
 mod verify;
 mod waypoint;
 mod workers;

@@ -12,26 +12,11 @@ use crate::layout::{
 };
 use crate::note::last_note_key;
 use crate::seal::{checksum_of, corrected, is_sound};
+use crate::twins::Twins;
 use crate::{BackendError, Creation, Damage, LogSummary, PartContent, Result, RunId, Store, StoreError};
 
 /// No record is longer. A file of holes can have any length.
 const MOST_RECORD_BYTES: u64 = 1 << 29;
-
-/// Objects that are meant to hold the same record.
-pub(crate) struct Twins {
-    /// The first that is sound counts.
-    pub keys: Vec<String>,
-    /// So many of the first must be there if any is. The others may never have been written.
-    pub needed: usize,
-}
-
-impl Twins {
-    /// An object that no record names, and the copy beside it. Only that copy shows its loss.
-    pub fn beside(key: String) -> Self {
-        let copy = format!("{key}{COPY_MARK}");
-        Self { keys: vec![key, copy], needed: 1 }
-    }
-}
 
 /// An object that does not hold its record.
 struct Flaw {

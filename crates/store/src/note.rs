@@ -7,8 +7,8 @@ use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{LAUNCH_NOTE, NOTE, OUTDATED_NOTE, PROVENANCE, bare};
-use crate::mending::Twins;
 use crate::seal::{seal, unseal};
+use crate::twins::Twins;
 use crate::{Result, RunId, Store};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

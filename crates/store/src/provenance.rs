@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{PROVENANCE, original_of, parse_record_name, record_name};
-use crate::mending::Twins;
 use crate::seal::{seal, unseal};
+use crate::twins::Twins;
 use crate::{Result, RunId, Store};
 
 /// The record of a run's first launch is looked for among so many epochs. A leader may take one to gather its machines.

@@ -5,17 +5,15 @@
 
 use std::collections::VecDeque;
 
-use ranvier_model::{Network, Spike, Step};
+use ranvier_model::{Spike, Step};
 
 use super::CpuEngine;
-use super::sources::SourcePopulations;
-use crate::delivery::SpikeHistory;
 
 /// What the engine's own neurons are going to fire.
 #[derive(Default)]
 pub struct Foresight {
     /// In order. No history has these yet.
-    spikes: VecDeque<Spike>,
+    pub spikes: VecDeque<Spike>,
     through: Step,
     /// Whether the histories are written from here, and not by the blocks. That changes only where the threads meet.
     pub is_used: bool,
@@ -31,30 +29,6 @@ impl Foresight {
     /// The step at which the threads have to meet, at the latest.
     pub fn limit(&self) -> Step {
         if self.is_used { self.through } else { Step::MAX }
-    }
-}
-
-impl SourcePopulations {
-    /// Gives the histories the foreseen spikes of the steps `after` one meeting and `through` the next, unless the blocks write those.
-    pub fn write_foreseen(
-        &mut self,
-        network: &Network,
-        histories: &[SpikeHistory],
-        after: Step,
-        through: Step,
-    ) {
-        let Foresight { spikes, is_used, .. } = &mut self.foresight;
-        let due = spikes.drain(..spikes.partition_point(|spike| spike.step <= through));
-        if *is_used && after < through {
-            let mut by_history = vec![Vec::new(); histories.len()];
-            for spike in due {
-                let history = self.history_of.get(&network.population_of(spike.neuron));
-                history.into_iter().for_each(|&history| by_history[history].push(spike));
-            }
-            for (history, spikes) in histories.iter().zip(by_history) {
-                history.write_block(0, &spikes, after + 1..=through);
-            }
-        }
     }
 }
 

@@ -133,3 +133,27 @@ impl SourcePopulations {
         }
     }
 }
+
+impl SourcePopulations {
+    /// Gives the histories the foreseen spikes of the steps `after` one meeting and `through` the next, unless the blocks write those.
+    pub fn write_foreseen(
+        &mut self,
+        network: &Network,
+        histories: &[SpikeHistory],
+        after: Step,
+        through: Step,
+    ) {
+        let Foresight { spikes, is_used, .. } = &mut self.foresight;
+        let due = spikes.drain(..spikes.partition_point(|spike| spike.step <= through));
+        if *is_used && after < through {
+            let mut by_history = vec![Vec::new(); histories.len()];
+            for spike in due {
+                let history = self.history_of.get(&network.population_of(spike.neuron));
+                history.into_iter().for_each(|&history| by_history[history].push(spike));
+            }
+            for (history, spikes) in histories.iter().zip(by_history) {
+                history.write_block(0, &spikes, after + 1..=through);
+            }
+        }
+    }
+}

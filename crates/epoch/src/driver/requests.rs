@@ -6,8 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join3, try_join_all};
 use ranvier_store::{
-    BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError,
-    Transfer,
+    BackendError, EncodedPart, FollowedLog, RunId, SavedState, StateReader, Store, StoreError, Transfer,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;

@@ -8,13 +8,22 @@ use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
 use super::links::{Links, OF_ANOTHER_BRANCH, link};
-use super::loss::Next;
 use super::{FORMAT_VERSION, History, LogFold, Outline, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
 use crate::layout::{FIRST_RECORD, LOG, parse_record_name, record_copy_key, record_key, record_name};
 use crate::seal::{checksum_of, seal, seal_with_rest, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
+
+/// What follows the last record that has been read.
+#[derive(PartialEq)]
+pub(super) enum Next {
+    Nothing,
+    /// It has just been appended, or put back.
+    Record,
+    Copy(Bytes),
+    CopyWithoutSpikes,
+}
 
 /// The result of an attempt to append. In both cases the caller's [`LogFold`] now includes the record with that number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

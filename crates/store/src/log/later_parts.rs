@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LogSummary;
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::ends::END_OF_LOG;
-use crate::last_inputs::end_of_last_inputs;
+use crate::ends::{END_OF_LOG, end_of_last_inputs};
 use crate::layout::{INPUTS, PROVENANCE, SPIKES, STATE, parse_part_name};
 use crate::seal::{seal, unseal};
 use crate::{Author, Parts, Result, RunId, Store, StoreError};

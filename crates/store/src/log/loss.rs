@@ -7,10 +7,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 
-use super::access::{Entry, decode};
+use super::access::{Entry, Next, decode};
 use super::{Bookmark, LogSummary, Record};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
@@ -26,16 +25,6 @@ const MOST_RECORDS_READ: u64 = 4 * CALLS_IN_FLIGHT as u64;
 const RECORDS_A_LISTING: usize = 900;
 
 const TIME_TO_TAKE_BACK: Duration = Duration::from_secs(3);
-
-/// What follows the last record that has been read.
-#[derive(PartialEq)]
-pub(super) enum Next {
-    Nothing,
-    /// It has just been appended, or put back.
-    Record,
-    Copy(Bytes),
-    CopyWithoutSpikes,
-}
 
 impl Store {
     /// Checks the old records that a log checkpoint lets a launch skip, since readers need them all. Call it before

@@ -25,8 +25,8 @@ use super::summary::Numbered;
 use super::{Activity, Commit, KeptStates, LogFold, LogSummary, Parts, Record};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{record_copy_key, record_key};
-use crate::mending::Twins;
 use crate::seal::{Rest, checksum_of, unchecked_body};
+use crate::twins::Twins;
 use crate::{LogViolation, Result, RunId, Store, StretchCounts};
 
 /// A head without counts is shorter than this, even in a log of billions of records.

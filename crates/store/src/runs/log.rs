@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::Runs;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{RUN_LOG, header_key, record_key, record_name};
-use crate::mending::Twins;
 use crate::old::RUN_LOG_FORMAT;
 use crate::seal::{checksum_of, corrected, seal, unseal};
+use crate::twins::Twins;
 use crate::{Creation, Result, RunId, Store, StoreError};
 
 /// The end of a run log. The default is that of an empty one.

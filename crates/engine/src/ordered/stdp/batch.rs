@@ -9,7 +9,7 @@ use super::decay::Decay;
 use super::pairing::{Pairings, Search};
 use super::presynaptic::PresynapticSpike;
 use super::rows::{BATCH, Column, RowPart, Rows, Slots, Words, column};
-use super::synapses::PlasticSynapses;
+use super::synapses::{PlasticSynapses, WEIGHT};
 use super::target_variables::TargetVariables;
 use crate::FaultKind;
 use crate::delivery::Weights;
@@ -158,6 +158,26 @@ impl PlasticSynapses {
                     let (weight, spike) = (std::mem::take(&mut weights[at]), &spikes[part.spike as usize]);
                     let target = self.table.neurons.start + batch.words.place(at) as NeuronId;
                     self.note_fault((spike.step + self.lookahead, target, fault(spike.source, weight)));
+                }
+            }
+        }
+    }
+}
+
+impl PlasticSynapses {
+    /// Takes the weights of the rows in a `scratch` straight to the queue, before the `coming` step. That is all that a rule does
+    /// which [only passes its weight](super::equations::EquationRule::only_passes_its_weight).
+    pub(super) fn pass_on_in_order(&mut self, RowScratch { spikes, rows, .. }: &RowScratch, coming: Step) {
+        let (queue, records) =
+            (self.in_order.as_mut().expect("the receptor is ordered"), &self.table.records);
+        let read = records.words_with(WEIGHT);
+        for parts in rows.batches() {
+            records.prefetch(parts.iter().map(RowPart::synapses));
+            for part in parts {
+                let (spike, offset) = (&spikes[part.spike as usize], self.input_lag.wrapping_sub(coming));
+                match records.placed_weights(part.synapses()) {
+                    Some(row) => queue.run_of((spike, 0.0), offset, 0).extend_from_slice(row),
+                    None => queue.push((spike, 0.0), (part.first..part.first + part.len).map(read), offset),
                 }
             }
         }

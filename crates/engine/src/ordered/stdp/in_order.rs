@@ -7,10 +7,7 @@ use ranvier_model::{ElementType, Network, NeuronStates, StateColumn, Step};
 use ranvier_simd::hints;
 use ranvier_wiring::PlacedWeight;
 
-use super::batch::RowScratch;
 use super::presynaptic::PresynapticSpike;
-use super::rows::RowPart;
-use super::synapses::{PlasticSynapses, WEIGHT};
 use crate::StateError;
 use crate::columns::{ColumnNames, list_column, read_lists};
 use crate::ordered_spikes::{OrderedSpikes, Origin};
@@ -84,7 +81,7 @@ impl OrderedQueue {
 
     /// The list for those among them whose delay is so many `extra` steps above the least.
     #[inline(always)]
-    fn run_of(
+    pub fn run_of(
         &mut self,
         (spike, turn): (&PresynapticSpike, f64),
         offset: Step,
@@ -172,25 +169,5 @@ impl OrderedQueue {
             self.by_step.resize_with(steps as usize + 1, Default::default);
         }
         &mut self.by_step[steps as usize]
-    }
-}
-
-impl PlasticSynapses {
-    /// Takes the weights of the rows in a `scratch` straight to the queue, before the `coming` step. That is all that a rule does
-    /// which [only passes its weight](super::equations::EquationRule::only_passes_its_weight).
-    pub(super) fn pass_on_in_order(&mut self, RowScratch { spikes, rows, .. }: &RowScratch, coming: Step) {
-        let (queue, records) =
-            (self.in_order.as_mut().expect("the receptor is ordered"), &self.table.records);
-        let read = records.words_with(WEIGHT);
-        for parts in rows.batches() {
-            records.prefetch(parts.iter().map(RowPart::synapses));
-            for part in parts {
-                let (spike, offset) = (&spikes[part.spike as usize], self.input_lag.wrapping_sub(coming));
-                match records.placed_weights(part.synapses()) {
-                    Some(row) => queue.run_of((spike, 0.0), offset, 0).extend_from_slice(row),
-                    None => queue.push((spike, 0.0), (part.first..part.first + part.len).map(read), offset),
-                }
-            }
-        }
     }
 }
