@@ -369,7 +369,9 @@ async fn a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once() {
     let back = Instant::now() + Duration::from_secs(3600);
     let (_, s3) = Service::with(1, move |_, request| match request {
         _ if Instant::now() < back => (0.0, 503, "SlowDown"),
-        _ if request.starts_with("GET") && request.contains('.') => (0.0, 404, "NoSuchKey"),
+        _ if request.starts_with("GET") && (request.contains('.') || request.contains("-note-")) => {
+            (0.0, 404, "NoSuchKey")
+        }
         _ => OK,
     });
     let told = Arc::new(Mutex::new(0));
