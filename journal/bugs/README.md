@@ -725,6 +725,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [The inputs of epochs that were given up were dropped silently](inputs-of-given-up-epochs-were-dropped-silently.md)
 - [Readers stopped short while records were put back](readers-stopped-short-while-records-were-put-back.md)
 - [A header was left without its copy](a-header-was-left-without-its-copy.md)
+- [A machine that paused again was borne too long](a-machine-that-paused-again-was-borne-too-long.md)
 
 ## Tests that failed now and then
 

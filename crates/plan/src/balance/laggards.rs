@@ -111,7 +111,7 @@ impl Balancer<'_> {
     ) -> Option<ProposedPlan> {
         let (ledger, is_dear) = (&mut history.ledgers[grounds.index()], self.must_last(&present.machines));
         let mut suspects = ledger.worst(SUSPICIOUS);
-        let patience = self.patience(present, &suspects);
+        let patience = self.patience(present, window, &suspects);
         if matches!(grounds, Grounds::Duration) {
             suspects.retain(|&it| ledger.is_steady(it, patience * STEADY.0));
         }
@@ -156,7 +156,13 @@ impl Balancer<'_> {
 
     /// How many times as long as at first it waits before it relieves the `suspects`. Each relief raises that, so that a fault
     /// which wanders is not chased. It is less for a machine that relapses, as far as its probation has grown instead.
-    fn patience(&self, present: &Plan, suspects: &[usize]) -> f64 {
+    fn patience(&self, present: &Plan, window: &Measured, suspects: &[usize]) -> f64 {
+        // Its own clock shows that it has relapsed, so a suspicion of what that costs is enough.
+        let pauses_again =
+            |&it: &usize| present.machines[it].is_remembered() && window.quiet_s(it) < LEAST_PROBATION_S;
+        if suspects.first().is_some_and(pauses_again) {
+            return SUSPICIOUS;
+        }
         let relapsing = suspects.iter().map(|&it| present.machines[it]).filter(Machine::is_remembered);
         let growth = greatest(relapsing.map(|it| 2.0 * f64::from(it.probation_s) / LEAST_PROBATION_S));
         (self.backoff.patience(Cause::Laggard, self.now_s) / growth.max(1.0)).max(1.0)
